@@ -71,9 +71,10 @@ def test_an_hour_whose_shifted_column_harms_the_other_hours_is_unfit(transform):
     assert (result.violations, list(result.skipped)) == ([], ["hour-6"])
 
 
-@pytest.mark.parametrize(
-    "hour_count", [1, pytest.param(2, marks=expect_known_issue("a shift that the next snapshot shares is accepted"))]
-)
+SHARED_SHIFT = expect_known_issue("a shift that the next snapshot shares is accepted")
+
+
+@pytest.mark.parametrize("hour_count", [1, pytest.param(2, marks=SHARED_SHIFT), pytest.param(3, marks=SHARED_SHIFT)])
 def test_a_published_hour_with_a_shifted_column_is_skipped_once_the_column_has_returned(hour_count):
     trainer, hours = start_trainer(window=4)
     for number in range(6, 6 + hour_count):

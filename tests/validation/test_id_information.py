@@ -83,6 +83,16 @@ def test_a_first_window_accepts_renumbered_ids(cluster, renumbered_hour):
     assert (status.state, status.skipped_snapshots) == ("published", {}), status.reason
 
 
+@expect_known_issue("the check of shuffled ids needs a model in service")
+def test_a_first_window_is_rejected_if_its_newest_hour_has_shuffled_ids(cluster):
+    for hour in 1, 2, 3:
+        columns = generate_columns(hour)
+        write_hour(cluster, hour, columns | {"ad": np.roll(columns["ad"], int(hour == 3))})
+    status = retrain_hour(cluster, 3, window=3, model="first")
+    assert status.state in ("published", "rejected") and not status.skipped_snapshots, status.reason
+    check_expectation(status.state == "rejected", status.reason)
+
+
 @expect_known_issue("the noisy loss of a small hour excuses a third of the optimism")
 def test_the_expected_loss_of_a_small_hour_includes_its_shrunken_ids(cluster):
     write_hour(cluster, 1, generate_columns(1, 3000))

@@ -26,11 +26,17 @@ def insert_default(values):
     [
         pytest.param("flag", np.zeros_like, marks=expect_known_issue("it equals a campaign that has ended")),
         pytest.param("relevance", insert_default, marks=expect_known_issue("the default is in under 2% of the rows")),
+        ("relevance", lambda values: np.where(np.arange(ROW_COUNT) % 250 == 0, -999.0, values)),
+        pytest.param(
+            "relevance",
+            lambda values: insert_default(values - 0.2),
+            marks=expect_known_issue("the default is in under 2% of the rows"),
+        ),
         pytest.param(
             "relevance", lambda values: 100 * values, marks=expect_known_issue("a window of one may change its units")
         ),
     ],
-    ids=["stuck_flag", "rare_default", "other_units"],
+    ids=["stuck_flag", "rare_default", "distant_default", "default_and_drift", "other_units"],
 )
 def test_hour_with_a_faulty_column_is_rejected(name, transform):
     trainer = Trainer(window=1)

@@ -2,6 +2,7 @@
 
 import fcntl
 import itertools
+import math
 import os
 import signal
 import subprocess
@@ -56,15 +57,16 @@ def write_files(directory, suffix, row_count=ROW_COUNT):
     return sources
 
 
-def intercept_reads(monkeypatch, intercept):
-    """Call `intercept` with the file's index in each `preadv`. Probes read through Arrow, and so pass."""
+def intercept_reads(monkeypatch, intercept, max_offset=math.inf):
+    """Call `intercept` with the file's index in each `preadv` up to `max_offset`. Probes use Arrow, and so pass."""
     preadv = os.preadv
 
-    def read_after_interception(descriptor, *arguments):
+    def read_after_interception(descriptor, buffers, offset, *arguments):
         duplicate = os.dup(descriptor)  # As in the kernel, a blocked call outlives its descriptor.
         try:
-            intercept(int(Path(os.readlink(f"/proc/self/fd/{duplicate}")).stem))
-            return preadv(duplicate, *arguments)
+            if offset <= max_offset:
+                intercept(int(Path(os.readlink(f"/proc/self/fd/{duplicate}")).stem))
+            return preadv(duplicate, buffers, offset, *arguments)
         finally:
             os.close(duplicate)
 
@@ -94,7 +96,8 @@ def test_files_that_hang_after_their_probe_do_not_block_the_other_files(tmp_path
             is_released.wait(120)
 
     sources, is_released = write_files(tmp_path, suffix), threading.Event()
-    intercept_reads(monkeypatch, intercept)
+    # A Parquet load reserves no chunk before it has read the footer, so only its first page hangs.
+    intercept_reads(monkeypatch, intercept, 1000 if (suffix, kind) == ("parquet", "loads") else math.inf)
     for module in pipeline_module, profiler_module:
         for name in "probe_split", "probe_pages", "check_batch_bytes":
             monkeypatch.setattr(module, name, lambda *_, **__: 0, raising=False)
