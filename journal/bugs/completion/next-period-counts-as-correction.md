@@ -13,5 +13,6 @@ waits, until a request for the next time supersedes it or a repeated request dec
 **Not tried.** The same rule for workers' disks that no root lists. The leader stores no modification times of those.
 
 **Tests.** The four from `test_unfinished_retrain_leaves_the_next_periods_files_to_their_time` on, in `tests/nodes/coordinator/test_recurring_files.py`.
+The case without a root is an expected failure in `tests/nodes/coordinator/test_private_disk_cycles.py`.
 
 **Cost.** A window skips a real correction that is written a whole cycle late. No further read.

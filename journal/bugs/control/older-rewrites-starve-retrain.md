@@ -9,4 +9,5 @@ retrain of 11 s was at its fifth attempt after 45 s.
 
 **Test.** `test_final_check_accepts_only_a_rewrite_of_a_confirmed_older_snapshot` in `tests/nodes/coordinator/test_file_watcher.py`.
 
-**Cost.** An older hour's correction during the rounds reaches only the next window. Rewrites of the newest snapshot still restart the retrain each time.
+**Cost.** An older hour's correction during the rounds reaches only the next window, although release 0.5.0's manual promised a new attempt.
+The case `older` of `test_correction_during_the_last_round_is_published` is an expected failure for that. Rewrites of the newest snapshot still restart the retrain each time.

@@ -19,6 +19,7 @@ from detnewton.storage.log.entry import Channel
 from detnewton.training.scheduler import planning
 from testing.commands import run_command
 from testing.deployment import run_node
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.reference import compute_model_gap
 from testing.shards import build_columns, write_columns
 from testing.waiting import wait_until_async
@@ -80,7 +81,8 @@ async def publish_window(cluster, hour, expected_hours, after_submission=lambda:
     model = (await leader.term.log.read_channel(Channel.PUBLISHED)).decode_model()
     paths = [path for item in expected_hours for path in (cluster.root / f"hour-{item}").glob("*.parquet")]
     assert [model.snapshot, *model.older_snapshots] == [f"hour-{item}" for item in expected_hours]
-    assert model.coverage == 1 and compute_model_gap(model, paths) <= 1e-8
+    assert model.coverage == 1
+    check_expectation((gap := compute_model_gap(model, paths)) <= 1e-8, gap)
 
 
 async def start_next_term(leader):
@@ -134,8 +136,13 @@ async def test_new_leader_neither_lists_nor_plans_unchanged_snapshots(cluster, m
     assert set(cluster.listed_names) == set(cluster.planned_names) == {"hour-5", "hour-3"}
 
 
-async def test_correction_during_the_last_round_is_published(cluster, monkeypatch):
-    build_commit, corrected_hours, hour = MachineDriver.build_commit, [], 2
+@pytest.mark.parametrize(
+    "hour",
+    [2, pytest.param(1, marks=expect_known_issue("the final listing compares only the newest snapshot"))],
+    ids=["newest", "older"],
+)
+async def test_correction_during_the_last_round_is_published(cluster, monkeypatch, hour):
+    build_commit, corrected_hours = MachineDriver.build_commit, []
 
     async def correct_files(driver):
         draft = await build_commit(driver)
@@ -143,6 +150,7 @@ async def test_correction_during_the_last_round_is_published(cluster, monkeypatc
             [runner] = cluster.leader._runners.values()
             assert await asyncio.wait_for(runner._files.wait_until_confirmed(), 60)
             write_file(cluster.root, hour, 0, row_count=2000)
+            (cluster.root / f"hour-{hour}/_manifest.json").unlink(missing_ok=True)
             corrected_hours.append(hour)
         return draft
 
