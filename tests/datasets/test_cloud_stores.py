@@ -2,6 +2,8 @@
 
 import gzip
 import json
+import multiprocessing
+import socket
 import threading
 import time
 from contextlib import contextmanager, suppress
@@ -281,3 +283,17 @@ def test_gcs_outage_ends_after_the_default_retry_limit(monkeypatch):
     monkeypatch.setattr(locations, "_GCS_RETRY_LIMIT_SECONDS", 1)
     with serve_gcs_listings([], lambda api, start: 503) as uri, pytest.raises(DataUnavailableError):
         find_files(uri.removesuffix("&retry_limit_seconds=1"))
+
+
+@expect_known_issue("the retry limit does not end a request that gets no answer")
+def test_silent_gcs_endpoint_fails_soon_after_the_retry_limit():
+    """The listing runs in a process, because a stalled thread cannot be ended."""
+    with socket.create_server((HOST, 0)) as server, multiprocessing.get_context("spawn").Pool(1) as pool:
+        query = f"endpoint_override={HOST}:{server.getsockname()[1]}&scheme=http&retry_limit_seconds=1"
+        result = pool.apply_async(find_files, (f"gs://anonymous@clicks/hour?{query}",))
+        server.settimeout(60)
+        with server.accept()[0]:
+            result.wait(timeout_seconds := 15)
+            check_expectation(result.ready(), f"no result after {timeout_seconds} s")
+        with pytest.raises(DataUnavailableError):
+            result.get()
