@@ -16,7 +16,7 @@ from testing.waiting import wait_until
 from tests.storage import breakpoint_replica
 from tests.storage.clusters import REPLICA_NAMES, get_data_directory, list_cancelled_ids
 
-REASON = "cancelled by an operator"
+REASON = breakpoint_replica.CANCELLATION_REASON
 
 
 def send_cancellation(cluster, name, retrain_id):
@@ -55,6 +55,8 @@ def test_cancellation_is_atomic_and_durable_once_confirmed(start_cluster, tmp_pa
     for url in cluster.urls:
         Client(url, cluster.operator_token).get_retrain(retrain_id)
     wait_until(lambda: all(send_request(f"{url}/readyz")[0] == 200 for url in cluster.urls))
+    worker_count = len(cluster.read_description()["workers"])
+    wait_until(lambda: len(cluster.client.get_status().workers) == worker_count)  # An absence advances the revision.
     leader, revision = cluster.get_leader(), read_revision(cluster.urls[0])
     follower_urls = [cluster.get_node(name)["url"] for name in REPLICA_NAMES if name != leader]
 
