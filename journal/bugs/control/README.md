@@ -52,6 +52,7 @@
 - [Leaders resigned in turn on mirrors of the same files](equal-mirrors-cause-resignations.md)
 - [No follow-up started within a repetition's deadline](failed-repetition-has-no-follow-up.md)
 - [`--files-from` takes a byte order mark for part of the first path](file-list-keeps-byte-order-mark.md)
+- [A model that sampled by `where` imposed its rate on other models (partly open)](filtered-model-imposes-its-sampling-rate.md)
 - [After a first manifest, a repetition escaped a cancellation](first-manifest-lets-repetition-escape-cancellation.md)
 - [A first manifest let an unfinished repetition undo a revert or a cancellation](first-manifest-undoes-revert-or-cancellation.md)
 - [A follow-up publishes during a pause](follow-up-publishes-during-pause.md)
@@ -87,6 +88,7 @@
 - [A label or a marker of 1 MB ended the leader's term](oversized-request-ends-term.md)
 - [`GET /v1/models?before=N` listed a deleted model's versions](page-lists-versions-of-deleted-model.md)
 - [A partial id model got no follow-up](partial-id-model-gets-no-follow-up.md)
+- [A pause while the clock was ahead lost the future due times](pause-while-clock-is-ahead-loses-due-times.md)
 - [A paused schedule replaced a revert](paused-schedule-submits-retrain.md)
 - [One paused, upgraded worker delayed a publication among workers of release 0.5.0](paused-voter-blocks-publication.md)
 - [A full queue failed accepted retrains](pending-retrain-fails-when-queue-is-full.md)
@@ -162,6 +164,7 @@
 - [After the upgrade, the next time of `latest` was published with files of the previous time](upgrade-accepts-files-of-previous-time.md)
 - [The version list of a recreated model depended on `limit`](version-list-depends-on-limit.md)
 - [A waiting request with `allow_older` undid a later revert](waiting-allow-older-undoes-revert.md)
+- [After a window had skipped an hour, the backtest ignored that hour's recorded rate](window-hides-rate-from-backtest.md)
 - [A window trained on sampled hours without the weight that had corrected them](window-omits-sampling-weight.md)
 - [A schedule whose names wrap around repeated a cancelled retrain](wrapping-schedule-repeats-cancelled-retrain.md)
 - [A retrain that yielded undid a later request](yielded-retrain-undoes-label-change.md)

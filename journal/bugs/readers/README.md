@@ -97,6 +97,7 @@
 - [Fractions with three decimals were refused beside -999](sentinel-makes-three-decimals-ambiguous.md)
 - [Several Arrow files of one large batch exceeded the memory limit](several-arrow-files-exceed-memory-limit.md)
 - [A shared read compared a promoted float in float32](shared-read-ignores-promoted-float.md)
+- [A silent Azure connection stalls its read for 60 s (open)](silent-azure-connection-stalls-read.md)
 - [A short file made nanosecond timestamps invalid](small-file-refuses-timestamps.md)
 - [A short last row group made nanosecond timestamps invalid](small-last-row-group-refuses-timestamps.md)
 - [A stale `version-hint.text` selected replaced rows](stale-iceberg-version-hint.md)

@@ -22,3 +22,4 @@
 - [Full garbage collections paused the test processes](garbage-collections-pause-tests.md)
 - [A test deployment could take a port that another test had reserved](port-pair-shares-a-reserved-port.md)
 - [The throttling proxy doubled the latency of a frame's first TLS record](throttling-proxy-doubles-first-record-latency.md)
+- [The breakpoint of the cancellation test stopped another commit](cancellation-breakpoint-stops-another-commit.md)

@@ -36,6 +36,7 @@
 - [100 concurrent models beyond memory hardly advanced](many-models-beyond-memory-hardly-advance.md)
 - [A standby relay of release 0.5.0 did not defer the new id format](old-standby-relay-blocks-id-retrain.md)
 - [A healthy snapshot failed as having no clicks while the only shard with clicks was down](only-click-shard-down.md)
+- [The bound on open files slowed loads although memory was free](open-file-bound-slows-loads.md)
 - [The open files of concurrent loads were not counted](open-small-files-are-not-counted.md)
 - [Each chunk above the memory limit waited 1 s](oversized-chunk-waits-for-timeout.md)
 - [Profiles above the message limit were resent without end](oversized-profile-part-is-resent-without-end.md)
@@ -43,6 +44,7 @@
 - [A large Parquet footer exceeded the memory limit](parquet-footer-exceeds-memory-limit.md)
 - [While a partial model was in service, an idle worker ignored SIGTERM](partial-model-delays-exit.md)
 - [The memory limit ignored the matrices of methods without local steps](pooled-matrices-are-not-counted.md)
+- [Probe processes outlived their worker](probe-processes-outlive-worker.md)
 - [A lost data root was reported as a missing marker](publication-waits-for-listing-past-deadline.md)
 - [Files that hung after their probe kept their worker's memory](read-that-hangs-after-probe-keeps-memory.md)
 - [A relay that was cut from the leader prevented the handover](relay-cut-from-leader-prevents-handover.md)
