@@ -1,4 +1,4 @@
-"""Open bugs of the control plane: retrains that make no progress, and wrong clocks."""
+"""Open bugs of the control plane: retrains that make no progress, wrong clocks and sampling rates."""
 
 from contextlib import suppress
 
