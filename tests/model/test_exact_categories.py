@@ -254,3 +254,10 @@ def test_member_of_an_integer_enumeration_is_its_value(tmp_path):
     for model in *models, build_encoded_model(untyped):
         margins = [model.compute_margins({"code": cells, "x": [0] * 3}) for cells in (list(placement), [1, 2, 3])]
         np.testing.assert_array_equal(*margins)
+
+
+@expect_known_issue("the cells equal one text with two kinds of padding")
+def test_packed_integers_that_differ_in_a_last_space_byte_are_distinct_categories():
+    spellings = (format_cell(value.to_bytes(8, "little")) for value in (16_961, 2_114_113))
+    categories = {canonicalize_category(spelling, CategoryType.BINARY) for spelling in spellings}
+    check_expectation(len(categories) == 2, categories)

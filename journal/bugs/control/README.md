@@ -14,6 +14,7 @@
 - [Cancelling the resubmission of a rejected snapshot cleared its alarm](cancelled-resubmission-hides-rejection.md)
 - [Cancelling a model's first retrain makes its label a feature of another model](cancelled-retrain-releases-label.md)
 - [Cancelling a failed retrain refused a concurrent request for a newer hour](cancelling-failed-retrain-refuses-newer-hour.md)
+- [A backtest uses a wrong sampling rate after its model's `where` has changed (open)](changed-condition-gives-backtest-wrong-rate.md)
 - [After an upgrade and a revert, a retrain with other features returned the old retrain](changed-features-ignored-after-upgrade.md)
 - [A publication by a leader whose clock was ahead stopped a schedule of recurring names](clock-ahead-publication-stops-schedule.md)
 - [A leader whose clock was behind published an earlier hour of recurring names](clock-behind-publishes-earlier-hour.md)
@@ -76,6 +77,7 @@
 - [A request that release 0.5.0 cannot decode stopped that release's replicas and workers](new-request-stops-nodes-of-previous-release.md)
 - [A request for hour-00 is refused as older than hour-23](newer-wrapped-name-is-refused.md)
 - [The next due time replaces a promoted model with an older hour](next-due-time-replaces-promotion.md)
+- [A worker's objection to a marker outlives its return to release 0.5.0 (open)](objection-outlives-rollback.md)
 - [An obsolete outcome hid that of an automatic follow-up](obsolete-outcome-hides-follow-up.md)
 - [A request for yesterday's snapshot makes the schedule skip fresh hours](older-request-stalls-schedule.md)
 - [A request for an older hour failed the scheduled hour that waited](older-request-supersedes-scheduled-hour.md)
@@ -95,6 +97,7 @@
 - [After a revert, a request without `revision` is refused although its files are new](plain-http-new-files-refused-after-revert.md)
 - [A promotion left an older retrain pending](promotion-leaves-pending-retrain.md)
 - [A quoted time without `TIMESTAMP` selected other rows on workers of release 0.5.0 (partly open)](quoted-time-selects-other-rows-on-old-workers.md)
+- [A rejected first request with an offset shortens the resubmission's window (open)](rejected-first-offset-discards-window.md)
 - [A rejected or failed snapshot with a high name stopped a schedule](rejected-name-hides-lower-snapshots.md)
 - [A rejected request's offset made the next window skip its snapshots](rejected-offset-discards-window.md)
 - [After an upgrade, removing a model let a repeated request undo a revert](removed-model-lets-repetition-undo-revert.md)
@@ -160,6 +163,7 @@
 - [A `where` that release 0.5.0 had stored made the whole control state undecodable](stored-condition-stops-upgraded-replica.md)
 - [During a suspension, a model without the site replaces the same snapshot's complete model](suspension-replaces-complete-model.md)
 - [During a suspension, the same request replaces a partial model by one without the site](suspension-replaces-partial-model.md)
+- [A largest file with times as text lets workers of release 0.5.0 select other rows (open)](text-file-hides-time-column.md)
 - [The window of `train` stopped at some date directories](train-window-stops-at-date-directories.md)
 - [After the upgrade, the next time of `latest` was published with files of the previous time](upgrade-accepts-files-of-previous-time.md)
 - [The version list of a recreated model depended on `limit`](version-list-depends-on-limit.md)

@@ -54,6 +54,7 @@
 - [The ONNX export failed for a category with spaces on both sides](onnx-export-fails-for-padded-category.md)
 - [Ordinary decimals in a vector got no alias](ordinary-decimal-elements-get-no-alias.md)
 - [One row of another segment made a segment's interval 360 times as wide](other-segment-inflates-interval.md)
+- [Packed integers that spell padded text are one category (open)](packed-integers-that-end-in-a-space.md)
 - [The packed integer 0 and a null were one category](packed-zero-is-missing.md)
 - [Binary categories that differed in padding bytes were one category](padding-bytes-merge-binary-categories.md)
 - [`Model` merged distinct cells of a long pandas column](pandas-merges-cells-of-long-frame.md)

@@ -127,3 +127,17 @@ async def test_quoted_time_is_a_conflict_only_for_a_column_of_times(tmp_path, mo
     files = Mock(listing=listing if has_files else None, locate_file=partial(locate_file, listing.location))
     conflict = await release_conflicts.find_release_conflict(spec, files)
     check_expectation(bool(conflict) == expected, conflict)
+
+
+@expect_known_issue("only the largest file's schema is read")
+async def test_quoted_time_is_a_conflict_if_only_a_smaller_file_stores_times(tmp_path, monkeypatch):
+    monkeypatch.setattr(release_conflicts, "SCHEMA_TIMEOUT_SECONDS", 60)
+    write_columns(tmp_path / "hour-1/small.parquet", {"ts": [datetime(2027, 3, 1)], "label": [1]})
+    texts = [f"2027-03-01 07:{index // 60:02}:{index % 60:02}" for index in range(3600)]
+    write_columns(tmp_path / "hour-1/large.parquet", {"ts": texts, "label": [1] * len(texts)})
+    (tmp_path / "hour-1/_SUCCESS").touch()
+    spec = RetrainSpec(snapshot="hour-1", manifest=[], settings=TrainingSettings(where="ts >= '2027-03-01T07-15'"))
+    listing = list_window(SnapshotSettings(root=str(tmp_path)), spec)
+    files = Mock(listing=listing, locate_file=partial(locate_file, listing.location))
+    conflict = await release_conflicts.find_release_conflict(spec, files)
+    check_expectation(conflict, conflict)
