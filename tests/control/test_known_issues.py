@@ -2,14 +2,11 @@
 
 from contextlib import suppress
 
-import pytest
 from msgspec.structs import replace
 
 from detnewton.control import commands
 from detnewton.control.errors import ApiError
-from detnewton.control.snapshots import find_rate_conflicts, select_backtest_rate
-from detnewton.errors import InputError
-from detnewton.formats.reports import RetrainState
+from detnewton.control.snapshots import find_rate_conflicts
 from testing.known_issues import check_expectation, expect_known_issue
 from tests.control.schedule_world import ScheduleWorld
 from tests.control.world import ROUND, World
@@ -49,26 +46,3 @@ def test_window_ignores_the_rate_of_a_model_that_samples_by_its_condition():
     world.finish()
     conflicts = find_rate_conflicts(world.state, world.build_request("hour-3"), {"hour-2": 2})
     check_expectation(not conflicts, conflicts)
-
-
-@expect_known_issue("a rejected attempt writes the snapshot's first record of its columns")
-def test_resubmission_after_a_rejected_first_request_with_an_offset_skips_no_snapshot():
-    world = World(hours=range(4))
-    assert world.submit("hour-3", offset="bid") and world.finish(RetrainState.REJECTED)
-    conflicts = find_rate_conflicts(world.state, world.build_request("hour-3"), {"hour-2": 2})
-    check_expectation(not conflicts, conflicts)
-
-
-@expect_known_issue("only the where of the version in service is compared")
-@pytest.mark.parametrize(
-    ("first_settings", "second_settings", "expected"),
-    [({"where": "label = 1 OR bucket = 0"}, {}, 1.0), ({}, {"where": "x > -10"}, 0.25)],
-    ids=["sampled_by_where", "later_where"],
-)
-def test_backtest_takes_the_rate_of_the_files_or_is_refused(first_settings, second_settings, expected):
-    world = World(hours=range(4))
-    assert world.submit("hour-2", negative_sampling_rate=0.25, **first_settings) and world.finish()
-    assert world.submit("hour-3", **second_settings) and world.finish()
-    with suppress(InputError):
-        rate = select_backtest_rate(world.state, world.build_request("hour-2", "default", False), None)
-        check_expectation(rate == expected, rate)

@@ -26,7 +26,7 @@
 - [Any failed start of etcd marked a healthy disk as defective](failed-etcd-start-marks-disk-defective.md)
 - [A fetch that failed just before the quorum ended disabled reads without a quorum](failed-fetch-ends-reads-without-quorum.md)
 - [One flipped bit during a failover elected two leaders](flipped-revision-elects-two-leaders.md)
-- [A follower serves a coefficient file for about 0.1 s after its prune (open)](follower-serves-pruned-file.md)
+- [A follower serves a coefficient file for about 0.1 s after its prune](follower-serves-pruned-file.md)
 - [A forced recovery cancelled a resubmitted retrain](forced-recovery-cancels-resubmission.md)
 - [A forced recovery ended the resubmission of a rejected hour](forced-recovery-ends-resubmission-after-rejection.md)
 - [After a forced recovery, a published retrain's first id answers `failed`](forced-recovery-fails-published-alias.md)

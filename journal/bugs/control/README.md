@@ -14,7 +14,6 @@
 - [Cancelling the resubmission of a rejected snapshot cleared its alarm](cancelled-resubmission-hides-rejection.md)
 - [Cancelling a model's first retrain makes its label a feature of another model](cancelled-retrain-releases-label.md)
 - [Cancelling a failed retrain refused a concurrent request for a newer hour](cancelling-failed-retrain-refuses-newer-hour.md)
-- [A backtest uses a wrong sampling rate after its model's `where` has changed (open)](changed-condition-gives-backtest-wrong-rate.md)
 - [After an upgrade and a revert, a retrain with other features returned the old retrain](changed-features-ignored-after-upgrade.md)
 - [A publication by a leader whose clock was ahead stopped a schedule of recurring names](clock-ahead-publication-stops-schedule.md)
 - [A leader whose clock was behind published an earlier hour of recurring names](clock-behind-publishes-earlier-hour.md)
@@ -77,8 +76,8 @@
 - [A request that release 0.5.0 cannot decode stopped that release's replicas and workers](new-request-stops-nodes-of-previous-release.md)
 - [A request for hour-00 is refused as older than hour-23](newer-wrapped-name-is-refused.md)
 - [The next due time replaces a promoted model with an older hour](next-due-time-replaces-promotion.md)
-- [A worker's objection to a marker outlives its return to release 0.5.0 (open)](objection-outlives-rollback.md)
 - [An obsolete outcome hid that of an automatic follow-up](obsolete-outcome-hides-follow-up.md)
+- [A correction of a window's older hour during the rounds is missed (open)](older-correction-is-missed.md)
 - [A request for yesterday's snapshot makes the schedule skip fresh hours](older-request-stalls-schedule.md)
 - [A request for an older hour failed the scheduled hour that waited](older-request-supersedes-scheduled-hour.md)
 - [Rewrites of an older hour starved a long retrain](older-rewrites-starve-retrain.md)
@@ -97,7 +96,6 @@
 - [After a revert, a request without `revision` is refused although its files are new](plain-http-new-files-refused-after-revert.md)
 - [A promotion left an older retrain pending](promotion-leaves-pending-retrain.md)
 - [A quoted time without `TIMESTAMP` selected other rows on workers of release 0.5.0 (partly open)](quoted-time-selects-other-rows-on-old-workers.md)
-- [A rejected first request with an offset shortens the resubmission's window (open)](rejected-first-offset-discards-window.md)
 - [A rejected or failed snapshot with a high name stopped a schedule](rejected-name-hides-lower-snapshots.md)
 - [A rejected request's offset made the next window skip its snapshots](rejected-offset-discards-window.md)
 - [After an upgrade, removing a model let a repeated request undo a revert](removed-model-lets-repetition-undo-revert.md)

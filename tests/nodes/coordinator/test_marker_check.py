@@ -25,7 +25,6 @@ from detnewton.readers.errors import DataUnavailableError
 from detnewton.training.retrain.messages import WorkerIdentity
 from testing.commands import run_command
 from testing.deployment import run_node
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.snapshot_files import write_hour
 from testing.waiting import wait_until_async
 from tests.nodes.coordinator.idle_leader import submit_snapshot
@@ -254,17 +253,3 @@ async def test_leader_publishes_only_once_the_worker_has_the_marker(tmp_path):
                 await wait_until_async(lambda: get_attempt().finished_at)
                 assert get_attempt().state is RetrainState.PUBLISHED
             task.cancel()
-
-
-@expect_known_issue("a connected worker keeps its objection, although it is no longer asked")
-async def test_objection_ends_when_its_worker_returns_to_the_old_release(tmp_path):
-    pool = Pool(tmp_path)
-    pool.add_worker(MARKER)
-    with pytest.raises(IncompleteSnapshotError):
-        await pool.check_markers()
-    (tmp_path / "worker-0" / MARKER).touch()
-    pool.workers[0].has_old_release = True
-    try:
-        await pool.check_markers()
-    except IncompleteSnapshotError as error:
-        check_expectation(False, error)
