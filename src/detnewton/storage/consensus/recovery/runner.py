@@ -298,6 +298,7 @@ class MemberRunner:
 
     async def _wait_for_cluster_restart(self) -> NoReturn:
         """The polls also keep this replica's URL known to the others."""
+        leaderless_seconds = 0.0
         while True:
             await asyncio.sleep(self._timeouts.raft_election)
             reports = await self._peers.collect_reports()
@@ -305,6 +306,13 @@ class MemberRunner:
             # Until etcd has removed the member of a removed replica, its quorum may need that member's vote.
             if self._state.problem and not self._peers.membership.has_replica(self._peers.caller.name):
                 raise MemberError("this replica has been removed")
-            quorum_size = max(self._peers.membership.majority, compute_majority(self._store.voter_count))
-            if must_stop_for_restart(self._state.report, list(reports.values()), quorum_size):
+            voter_majority, peer_reports = compute_majority(self._store.voter_count), list(reports.values())
+            quorum_size = max(self._peers.membership.majority, voter_majority)
+            if not must_stop_for_restart(self._state.report, peer_reports, quorum_size):
+                leaderless_seconds = 0.0
+                continue
+            # Until an added replica votes, fewer than `quorum_size` members can elect a Raft leader.
+            leaderless_seconds += self._timeouts.raft_election
+            may_elect_leader = not must_stop_for_restart(self._state.report, peer_reports, voter_majority)
+            if not may_elect_leader or leaderless_seconds > self._timeouts.unresponsive_member:
                 raise MemberError("no quorum: comparing this disk with those of the restarted replicas")
