@@ -101,6 +101,13 @@ def test_rejected_request_with_an_offset_skips_no_snapshot():
     assert world.finish(RetrainState.REJECTED) and list_skipped_hours(world) == []
 
 
+def test_rejected_first_request_with_an_offset_skips_no_snapshot():
+    world = publish_rates()
+    submit_rate(world, "default", 4, 0.1, offset="bid")
+    assert world.finish(RetrainState.REJECTED) and list_skipped_hours(world) == []
+    assert world.republish(-1) and list_skipped_hours(world) == [0, 1, 2, 3, 4]
+
+
 def test_weight_in_another_case_skips_no_snapshot():
     world = publish_rates(("default", 4, 0.1), weight="w")
     request = world.build_request("hour-5", "default", negative_sampling_rate=0.1, weight="W")
@@ -232,6 +239,15 @@ def test_recreated_model_keeps_the_rates_of_recurring_names(model, expected):
 def test_backtest_ignores_the_rate_of_a_model_with_another_condition(model):
     world = publish_rates(("fast", 2, 0.25), where="label = 1 OR bucket = 0")
     assert select_backtest_rate(world.state, world.build_request("hour-2", model, False), None) == 1
+
+
+@pytest.mark.parametrize(("filtered_hour", "expected"), [(2, 1.0), (3, 0.25)])
+def test_backtest_ignores_only_the_statements_with_another_condition(filtered_hour, expected):
+    world = publish_rates()
+    for hour, rate in (1, 1.0), (2, 0.25), (3, 1.0):
+        submit_rate(world, "default", hour, rate, **({"where": "bucket = 0"} if hour == filtered_hour else {}))
+        assert world.finish()
+    assert select_backtest_rate(world.state, world.build_request("hour-2", "default", False), None) == expected
 
 
 def test_backtest_is_refused_if_another_model_contradicts_the_neighbours():

@@ -6,7 +6,7 @@ from detnewton.control.draft import StateDraft
 from detnewton.control.order import parse_snapshot
 from detnewton.control.recurring_names import release_files
 from detnewton.control.registrations import release_untrained_files
-from detnewton.control.snapshots import list_omitted_columns
+from detnewton.control.snapshots import compute_condition_key, list_omitted_columns
 from detnewton.control.state import Attempt, Interruption, Origin, Retrain, Sampling, SnapshotRecord, TrainingRequest
 from detnewton.formats.reports import GateMeasure, Outcome, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
@@ -143,7 +143,7 @@ def _record_sampling(draft: StateDraft, retrain: Retrain) -> None:
         has_same_files = attempt.files is not None and attempt.files.snapshot_key == record.sampling_key
         has_same_rate = has_same_files and record.sampling.rate == request.settings.negative_sampling_rate
         is_stated &= not attempt.interruption and (attempt.state is RetrainState.PUBLISHED or not has_same_rate)
-    if is_stated and record and record.sampling and list_omitted_columns(record.sampling, request.settings):
+    if is_stated and record and list_omitted_columns(record, request.settings):
         # Later windows must skip these too, and only the record that is replaced here has shown that.
         for name in attempt.verdicts:
             if not draft.state.get_model(request.model).snapshots.get(name, SnapshotRecord()).sampling:
@@ -159,6 +159,8 @@ def record_attempt_sampling(draft: StateDraft, request: TrainingRequest, attempt
         sampling=Sampling.from_settings(request.settings),
         sampling_key=attempt.files.snapshot_key if attempt.files else "",
         sampling_version=attempt.rounds[-1].version if attempt.rounds else 0,
+        sampling_condition=compute_condition_key(request.settings),
+        is_sampling_unpublished=attempt.state is not RetrainState.PUBLISHED,
     )
 
 

@@ -152,7 +152,12 @@ def _record_chosen_sampling(draft: StateDraft, source: TrainedVersion, publicati
     if source.sampling is not None and not is_outdated and not _has_recurred(model, publication.snapshot):
         version = max(source.version, record.sampling_version)
         draft.update_snapshot(
-            source.model, source.snapshot, sampling=source.sampling, sampling_key=key, sampling_version=version
+            source.model,
+            source.snapshot,
+            sampling=source.sampling,
+            sampling_key=key,
+            sampling_version=version,
+            is_sampling_unpublished=False,
         )
 
 

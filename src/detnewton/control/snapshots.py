@@ -3,11 +3,10 @@
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Iterator, Mapping
 
-from msgspec import UNSET
-
 from detnewton.control.state import ClusterState, ModelRecord, Sampling, SnapshotRecord, TrainingRequest
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
+from detnewton.formats.codec import compute_digest
 from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
 from detnewton.formats.snapshot_pattern import is_wrapping, matches_pattern, parse_logical_time
 from detnewton.model import Model
@@ -54,9 +53,16 @@ def find_rate_conflicts(state: ClusterState, request: TrainingRequest, times: Ma
     return causes
 
 
-def list_omitted_columns(sampling: Sampling, settings: TrainingSettings) -> list[str]:
-    """Return the weight and the offset of `sampling`, unless `settings` have the same."""
-    pairs = zip(sampling.columns[1:], Sampling.from_settings(settings).columns[1:], strict=True)
+def compute_condition_key(settings: TrainingSettings) -> str:
+    """It is empty without `where`."""
+    return compute_digest(settings.where.encode())[:16] if settings.where else ""
+
+
+def list_omitted_columns(record: SnapshotRecord, settings: TrainingSettings) -> list[str]:
+    """Return the weight and the offset with which a snapshot was published, unless `settings` have the same."""
+    if record.sampling is None or record.is_sampling_unpublished:
+        return []
+    pairs = zip(record.sampling.columns[1:], Sampling.from_settings(settings).columns[1:], strict=True)
     return [column for column, own in pairs if column and fold_name(column) != fold_name(own or "")]
 
 
@@ -64,8 +70,11 @@ def _find_omitted_corrections(
     state: ClusterState, request: TrainingRequest, times: Mapping[str, int]
 ) -> dict[str, str]:
     """A weight or an offset with which the model has trained on a snapshot may have corrected for its sampling."""
-    samplings = _get_samplings(state.get_model(request.model).snapshots)
-    omitted_columns = {name: list_omitted_columns(item, request.settings) for name, item in samplings.items()}
+    omitted_columns = {
+        name: list_omitted_columns(record, request.settings)
+        for name, record in state.get_model(request.model).snapshots.items()
+        if record.sampling and not record.is_sampling_unpublished
+    }
     omitted_columns.setdefault(request.snapshot.name, [])
     if not any(omitted_columns.values()):
         return {}
@@ -193,15 +202,19 @@ def select_backtest_rate(state: ClusterState, request: TrainingRequest, baseline
 def _find_recorded_rates(state: ClusterState, request: TrainingRequest, model_name: str) -> dict[str, float]:
     """Return the model's statements with the label, weight and offset of `request`.
 
-    A model with another `where` has none, because its rates may describe that condition instead of the files.
+    One with another `where` does not count, because its rate may describe that condition instead of the files.
     """
     model, columns = state.get_model(model_name), Sampling.from_settings(request.settings).columns
     served = state.retrains.get(model.publication.retrain_id) if model.publication else None
-    if served is None or served.request.settings.where not in (UNSET, request.settings.where):
+    if served is None:
+        return {}
+    conditions = "", compute_condition_key(request.settings)
+    has_recorded_conditions = any(record.sampling_condition for record in model.snapshots.values())
+    if compute_condition_key(served.request.settings) not in conditions and not has_recorded_conditions:
         return {}
     return {
         name: record.sampling.rate
         for name, record in model.snapshots.items()
-        if record.sampling and record.sampling.columns == columns
+        if record.sampling and record.sampling.columns == columns and record.sampling_condition in conditions
         if name != request.snapshot.name or not _is_recurring(request, name) or record.time == request.snapshot.time
     }

@@ -264,6 +264,10 @@ class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     sampling_key: str = ""
     sampling_version: int = 0
     """The `FileSet.snapshot_key` for which `sampling` was stated, and the last round on those files, or else 0."""
+    sampling_condition: str = ""
+    """`compute_condition_key` of the request that stated `sampling`. Release 0.5.0 omits it."""
+    is_sampling_unpublished: bool = False
+    """Only an attempt that was not published has stated it, so its weight or offset may be a mistake."""
     verdict: ValidationResult | None = None
 
 

@@ -163,6 +163,20 @@ async def test_objection_stands_while_its_worker_is_paused_and_ends_when_it_has_
     await pool.check_markers()
 
 
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+async def test_objection_ends_after_a_rollback_or_the_growth_of_the_pool(tmp_path, monkeypatch, is_rolled_back):
+    monkeypatch.setattr(marker_check, "MAX_VOTER_COUNT", 1)
+    pool = Pool(tmp_path)
+    pool.add_worker(MARKER)
+    with pytest.raises(IncompleteSnapshotError):
+        await pool.check_markers()
+    (tmp_path / "worker-0" / MARKER).touch()
+    pool.workers[0].has_old_release = is_rolled_back
+    for _ in range(10):
+        pool.add_worker(is_private=True)
+    await pool.check_markers()
+
+
 async def test_abstentions_do_not_shorten_the_wait_for_a_voter(tmp_path, monkeypatch):
     monkeypatch.setattr(marker_check, "STRAGGLER_TIMEOUT_SECONDS", 0)
     pool, requests = Pool(tmp_path), []

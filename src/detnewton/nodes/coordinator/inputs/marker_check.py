@@ -16,7 +16,7 @@ from detnewton.readers.errors import DataUnavailableError
 from detnewton.training.retrain.messages import ListingReport, ListingRequest, MarkerQuery
 
 MAX_VOTER_COUNT = 15
-"""For each root. The choice depends only on the workers' names, so a repeated check has the same result."""
+"""For each root. The choice depends only on names and objections, so a repeated check has the same result."""
 MAX_SAMPLED_FILE_COUNT = 9
 ANSWER_TIMEOUT_SECONDS = 3.0
 STRAGGLER_TIMEOUT_SECONDS = 0.25
@@ -75,10 +75,10 @@ class MarkerCheck:
             raise DataUnavailableError(f"no worker has checked its {marker} file within {ANSWER_TIMEOUT_SECONDS:.0f} s")
 
     def _check_votes(self, poll: _Poll, site: str | None, snapshot: str, marker: str) -> None:
-        """A worker's objection stands until it answers again, or it has left while others are connected."""
+        """A worker's objection stands until it answers again, runs release 0.5.0, or has left while others remain."""
         objectors = self._objectors.pop((site, snapshot, marker), set()) - poll.votes.keys()
         if objectors and (workers := self._hub.get_workers()):
-            objectors &= {worker.identity.name for worker in workers}
+            objectors &= {worker.identity.name for worker in workers if not worker.has_old_release}
         objectors |= poll.list_workers(snapshot, False)
         if len(objectors) > (marked_count := len(poll.list_workers(snapshot, True))):
             self._objectors[site, snapshot, marker] = objectors
@@ -108,7 +108,8 @@ class MarkerCheck:
         identities = (worker.identity for worker in self._hub.get_workers() if not worker.has_old_release)
         names = (x.name for x in identities if site in (None, x.site) and x.site not in location.suspended_sites)
         names = (name for name in names if not self._hub.is_silent(name))
-        return sorted(names, key=lambda name: compute_digest(name.encode()))[:MAX_VOTER_COUNT]
+        objectors = set[str]().union(*self._objectors.values())  # Only an answer withdraws an objection.
+        return sorted(names, key=lambda name: (name not in objectors, compute_digest(name.encode())))[:MAX_VOTER_COUNT]
 
 
 def _sample_paths(entries: Sequence[FileEntry], site: str | None) -> list[str]:
