@@ -1,6 +1,7 @@
 # The cost of the bug fixes after release 0.5.0
 
-At `b8a1888d`, the newest commit that was measured, the median of `train` was 12% slower than in the release, within the range of the release's runs. The other jobs were 2 to 4% slower.
+At `be7da85e`, the newest commit that was measured, no job's median was more than 3% slower than in the release, whose runs a busier host had disturbed more.
+At `b8a1888d`, the median of `train` was 12% slower than in the release, within the range of the release's runs. The other jobs were 2 to 4% slower.
 At `40aaa414`, no job's median was more than 5% slower than in the release. An earlier series on a contended host
 had medians up to 22% slower, which two later series did not repeat. Three runs on these hosts cannot resolve a cost of a few percent.
 
@@ -16,7 +17,21 @@ PATH=$PWD/.tools/bin:$PATH PYTHONPATH=. .venv/bin/python -P NEWER_CHECKOUT/bench
 Their independent gaps were at most 2e-10. `train --ids` has 1M rows, 13 numeric and 26 id columns, and 606,591 ids. Its gap was not checked,
 but all 24 runs took 17 rounds to an objective of 0.0531005519.
 
-## The newest commit, `b8a1888d`
+## The newest commit, `be7da85e`
+
+One untimed pair came first. The vCPUs waited for 7, 12 and 21 s in all during the release's runs, and 1 to 2 s during the others, which favours the newer commit.
+
+| Job | Release | `be7da85e` | Medians | Ratio |
+|---|---|---|---|---|
+| `train`, the second of two runs | 3.64; 3.34; 3.58 | 3.51; 3.34; 3.49 | 3.58, 3.49 | 0.97 |
+| `train --workers 1`, likewise | 6.44; 5.85; 7.40 | 6.41; 6.15; 6.23 | 6.44, 6.23 | 0.97 |
+| `train --ids` | 9.74; 7.58; 9.50 | 7.68; 7.67; 8.02 | 9.50, 7.68 | 0.81 |
+| A pool of 8, the cold hour | 2.32; 2.67; 2.58 | 2.32; 2.44; 2.39 | 2.58, 2.39 | 0.93 |
+| A pool of 8, the warm hour 2 | 1.41; 1.51; 1.48 | 1.41; 1.54; 1.40 | 1.48, 1.41 | 0.95 |
+| A pool of 1, the cold hour | 9.71; 10.73; 10.78 | 9.38; 10.48; 9.90 | 10.73, 9.90 | 0.92 |
+| A pool of 1, the warm hour 2 | 5.98; 5.45; 6.29 | 5.91; 6.31; 6.13 | 5.98, 6.13 | 1.03 |
+
+## At `b8a1888d`
 
 The same program ran on an idle machine with 32 cores, alternating with the release three times. The results' gaps are not recorded here.
 
