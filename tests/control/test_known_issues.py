@@ -6,7 +6,8 @@ from msgspec.structs import replace
 
 from detnewton.control import commands
 from detnewton.control.errors import ApiError
-from detnewton.control.snapshots import find_rate_conflicts
+from detnewton.control.snapshots import find_rate_conflicts, select_backtest_rate
+from detnewton.errors import InputError
 from testing.known_issues import check_expectation, expect_known_issue
 from tests.control.schedule_world import ScheduleWorld
 from tests.control.world import ROUND, World
@@ -46,3 +47,14 @@ def test_window_ignores_the_rate_of_a_model_that_samples_by_its_condition():
     world.finish()
     conflicts = find_rate_conflicts(world.state, world.build_request("hour-3"), {"hour-2": 2})
     check_expectation(not conflicts, conflicts)
+
+
+@expect_known_issue("only windows use the rates of a deleted model of the same name")
+def test_backtest_of_a_recreated_model_takes_the_earlier_rate_or_is_refused():
+    world = World(hours=range(4))
+    assert world.submit("hour-2", model="a", negative_sampling_rate=0.25) and world.finish()
+    world.apply(commands.DeleteModel("a", revision=world.state.revision))
+    assert world.submit("hour-3", model="a") and world.finish()
+    with suppress(InputError):
+        rate = select_backtest_rate(world.state, world.build_request("hour-2", "a", False), None)
+        check_expectation(rate == 0.25, rate)

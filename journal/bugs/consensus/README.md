@@ -20,6 +20,7 @@
 - [A damaged old version made its intact published revert unreadable](damaged-source-blocks-published-revert.md)
 - [A disk that is lost while another replica rejoins stops the cluster](disk-loss-during-rejoin-stops-cluster.md)
 - [One flipped bit in etcd's database elected two leaders (partly open)](diverged-etcd-revision-elects-two-leaders.md)
+- [A Raft election during a growth stopped the surviving voters](election-during-growth-stops-voters.md)
 - [An emptied replica can copy a history that precedes a restore](empty-replica-copies-other-history.md)
 - [After two etcd members crashed, a paused replica copied a corrupt database and outvoted the intact one](etcd-crash-lets-paused-replica-outvote.md)
 - [A record lost on one disk undid a confirmed write](etcd-record-lost-on-one-disk-undoes-confirmed-write.md)

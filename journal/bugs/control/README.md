@@ -6,6 +6,7 @@
 - [A due hour replaces the later hour that a request has published](ahead-hour-is-replaced.md)
 - [The audit checks nothing after a repeated round](audit-stops-at-repeated-round.md)
 - [A cluster's backtest applied one sampling rate to every hour](backtest-ignores-recorded-sampling-rates.md)
+- [A backtest applied a rate that the model had stated for a `where`](backtest-takes-rate-of-own-condition.md)
 - [Cancelling the retrain of faulty files also cancelled their correction](cancellation-ends-later-correction.md)
 - [One cancellation stopped a schedule with a constant pattern](cancellation-stops-schedule-with-constant-name.md)
 - [A cancellation without a revision was acknowledged and forgotten](cancellation-without-revision-is-forgotten.md)
@@ -55,6 +56,7 @@
 - [A model that sampled by `where` imposed its rate on other models (partly open)](filtered-model-imposes-its-sampling-rate.md)
 - [After a first manifest, a repetition escaped a cancellation](first-manifest-lets-repetition-escape-cancellation.md)
 - [A first manifest let an unfinished repetition undo a revert or a cancellation](first-manifest-undoes-revert-or-cancellation.md)
+- [A rejected first request with an offset made its resubmission skip the window](first-rejected-offset-discards-window.md)
 - [A follow-up publishes during a pause](follow-up-publishes-during-pause.md)
 - [A requested follow-up undid a second revert](follow-up-undoes-second-revert.md)
 - [A recovered queue published an older hour](forced-recovery-publishes-older-snapshot.md)
@@ -132,6 +134,7 @@
 - [A label change could not be reverted to a promoted version](revert-to-promoted-version-is-refused.md)
 - [A reverted snapshot with a high name silently stopped a schedule (partly open)](reverted-name-blocks-lower-snapshots.md)
 - [The upgrade's new manifests let a repeated request undo a revert](rewritten-manifest-lets-repetition-undo-revert.md)
+- [A worker's objection to a marker outlived its return to release 0.5.0](rolled-back-worker-keeps-objection.md)
 - [A running request replaced a later repetition of the model in service](running-request-replaces-later-repetition.md)
 - [The id of a running retrain answered 404](running-retrain-id-answers-404.md)
 - [A schedule changed a model's label](schedule-changes-label-of-named-model.md)

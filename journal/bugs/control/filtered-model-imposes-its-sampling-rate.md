@@ -9,7 +9,7 @@ That model's windows skipped healthy hours, also after the first one's deletion.
 
 **Fix.** A backtest takes rates only from its own model, and a deleted model's rates count only for a model of the same name.
 
-**Still open.** While the first model exists, the others' windows skip the hours for which only it has stated a rate. Recording `where` with the rate was not tried.
+**Still open.** While the first model exists, the others' windows skip the hours for which only it has stated a rate. A record [has its condition](backtest-takes-rate-of-own-condition.md), but comparing that in windows was not tried.
 
 **Tests.** `test_backtest_ignores_the_rate_of_a_model_with_another_condition` in `tests/control/test_sampling_rates.py`.
 `test_window_ignores_the_rate_of_a_model_that_samples_by_its_condition` in `tests/control/test_known_issues.py` is an expected failure.
