@@ -108,6 +108,19 @@ def test_rejected_first_request_with_an_offset_skips_no_snapshot():
     assert world.republish(-1) and list_skipped_hours(world) == [0, 1, 2, 3, 4]
 
 
+def test_superseded_request_with_a_weight_skips_its_snapshot():
+    world = publish_rates()
+    submit_rate(world, "default", 3, 0.1, weight="w")
+    submit_rate(world, "default", 4, 0.1)
+    assert world.finish() and list_skipped_hours(world) == [0, 1, 2, 3]
+
+
+def test_rejected_rewrite_keeps_the_published_weight():
+    world = publish_rates(("default", 4, 0.1), weight="w")
+    assert world.write_files("hour-4") and submit_rate(world, "default", 4, 0.1, weight="w")
+    assert world.finish(RetrainState.REJECTED) and list_skipped_hours(world) == [0, 1, 2, 3, 4]
+
+
 def test_weight_in_another_case_skips_no_snapshot():
     world = publish_rates(("default", 4, 0.1), weight="w")
     request = world.build_request("hour-5", "default", negative_sampling_rate=0.1, weight="W")
@@ -241,13 +254,20 @@ def test_backtest_ignores_the_rate_of_a_model_with_another_condition(model):
     assert select_backtest_rate(world.state, world.build_request("hour-2", model, False), None) == 1
 
 
-@pytest.mark.parametrize(("filtered_hour", "expected"), [(2, 1.0), (3, 0.25)])
-def test_backtest_ignores_only_the_statements_with_another_condition(filtered_hour, expected):
-    world = publish_rates()
-    for hour, rate in (1, 1.0), (2, 0.25), (3, 1.0):
-        submit_rate(world, "default", hour, rate, **({"where": "bucket = 0"} if hour == filtered_hour else {}))
-        assert world.finish()
-    assert select_backtest_rate(world.state, world.build_request("hour-2", "default", False), None) == expected
+def test_backtest_keeps_the_other_rates_beside_a_statement_with_another_condition():
+    world = publish_rates(("default", 1, 1.0), ("default", 2, 0.25))
+    assert submit_rate(world, "default", 3, 1.0, where="bucket = 0") and world.finish()
+    assert select_backtest_rate(world.state, world.build_request("hour-2", "default", False), None) == 0.25
+
+
+@pytest.mark.parametrize("is_promoted", [False, True])
+def test_backtest_is_refused_if_only_a_statement_with_another_condition_has_another_rate(is_promoted):
+    world = publish_rates(("default", 1, 1.0))
+    assert submit_rate(world, "default", 2, 0.25, where="bucket = 0", publish=not is_promoted) and world.finish()
+    assert not is_promoted or world.republish(-1)
+    assert submit_rate(world, "default", 3, 1.0) and world.finish()
+    with pytest.raises(InputError, match=r"may be any of \[0.25, 1.0\]"):
+        select_backtest_rate(world.state, world.build_request("hour-2", "default", False), None)
 
 
 def test_backtest_is_refused_if_another_model_contradicts_the_neighbours():

@@ -5,6 +5,7 @@
 - [A submission was judged against the model before a revert](admission-reads-stale-head.md)
 - [A due hour replaces the later hour that a request has published](ahead-hour-is-replaced.md)
 - [The audit checks nothing after a repeated round](audit-stops-at-repeated-round.md)
+- [A backtest ignored the rate of a sampled hour that had a harmless `where`](backtest-drops-rate-of-filtered-hour.md)
 - [A cluster's backtest applied one sampling rate to every hour](backtest-ignores-recorded-sampling-rates.md)
 - [A backtest applied a rate that the model had stated for a `where`](backtest-takes-rate-of-own-condition.md)
 - [Cancelling the retrain of faulty files also cancelled their correction](cancellation-ends-later-correction.md)
@@ -78,6 +79,7 @@
 - [A request that release 0.5.0 cannot decode stopped that release's replicas and workers](new-request-stops-nodes-of-previous-release.md)
 - [A request for hour-00 is refused as older than hour-23](newer-wrapped-name-is-refused.md)
 - [The next due time replaces a promoted model with an older hour](next-due-time-replaces-promotion.md)
+- [Eight workers with stale mounts outvoted any larger pool](objectors-outvote-grown-pool.md)
 - [An obsolete outcome hid that of an automatic follow-up](obsolete-outcome-hides-follow-up.md)
 - [A correction of a window's older hour during the rounds is missed (open)](older-correction-is-missed.md)
 - [A request for yesterday's snapshot makes the schedule skip fresh hours](older-request-stalls-schedule.md)
@@ -97,9 +99,11 @@
 - [A full queue failed accepted retrains](pending-retrain-fails-when-queue-is-full.md)
 - [After a revert, a request without `revision` is refused although its files are new](plain-http-new-files-refused-after-revert.md)
 - [A promotion left an older retrain pending](promotion-leaves-pending-retrain.md)
+- [A promotion recorded its rate without its `where`](promotion-records-no-condition.md)
 - [A quoted time without `TIMESTAMP` selected other rows on workers of release 0.5.0 (partly open)](quoted-time-selects-other-rows-on-old-workers.md)
 - [A rejected or failed snapshot with a high name stopped a schedule](rejected-name-hides-lower-snapshots.md)
 - [A rejected request's offset made the next window skip its snapshots](rejected-offset-discards-window.md)
+- [A rejected rewrite erased the weight with which its hour had been published](rejected-rewrite-erases-weight.md)
 - [After an upgrade, removing a model let a repeated request undo a revert](removed-model-lets-repetition-undo-revert.md)
 - [`model promote` reported a version that it left out of service](repeated-promotion-reports-success.md)
 - [A repeated request lowered the coverage in service](repeated-request-lowers-coverage.md)
@@ -162,6 +166,7 @@
 - [A leader whose mount was stale published a snapshot whose marker had been deleted](stale-majority-publishes-withdrawn-snapshot.md)
 - [A leader with a stale mount never handed over](stale-mount-blocks-publication.md)
 - [A `where` that release 0.5.0 had stored made the whole control state undecodable](stored-condition-stops-upgraded-replica.md)
+- [The weight of a superseded request did not keep its sampled hour out of a window](superseded-weight-is-forgotten.md)
 - [During a suspension, a model without the site replaces the same snapshot's complete model](suspension-replaces-complete-model.md)
 - [During a suspension, the same request replaces a partial model by one without the site](suspension-replaces-partial-model.md)
 - [A largest file with times as text lets workers of release 0.5.0 select other rows (open)](text-file-hides-time-column.md)

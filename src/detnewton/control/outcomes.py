@@ -153,14 +153,20 @@ def _record_sampling(draft: StateDraft, retrain: Retrain) -> None:
 
 
 def record_attempt_sampling(draft: StateDraft, request: TrainingRequest, attempt: Attempt) -> None:
+    sampling = Sampling.from_settings(request.settings)
+    record = draft.state.get_model(request.model).snapshots.get(request.snapshot.name, SnapshotRecord())
+    has_accepted_columns = (
+        record.sampling is not None and record.sampling.columns == sampling.columns and not record.is_sampling_rejected
+    )
+    is_rejected = attempt.state is not RetrainState.PUBLISHED and not attempt.interruption
     draft.update_snapshot(
         request.model,
         request.snapshot.name,
-        sampling=Sampling.from_settings(request.settings),
+        sampling=sampling,
         sampling_key=attempt.files.snapshot_key if attempt.files else "",
         sampling_version=attempt.rounds[-1].version if attempt.rounds else 0,
         sampling_condition=compute_condition_key(request.settings),
-        is_sampling_unpublished=attempt.state is not RetrainState.PUBLISHED,
+        is_sampling_rejected=is_rejected and not has_accepted_columns,
     )
 
 

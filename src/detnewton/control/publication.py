@@ -11,6 +11,7 @@ from detnewton.control.labels import reserve_labels
 from detnewton.control.order import resolve_snapshot
 from detnewton.control.outcomes import interrupt_attempt
 from detnewton.control.site_rows import record_published_sites
+from detnewton.control.snapshots import compute_condition_key
 from detnewton.control.state import (
     Attempt,
     ClusterState,
@@ -151,13 +152,17 @@ def _record_chosen_sampling(draft: StateDraft, source: TrainedVersion, publicati
     is_outdated = record.sampling_version > source.version and record.sampling_key != key
     if source.sampling is not None and not is_outdated and not _has_recurred(model, publication.snapshot):
         version = max(source.version, record.sampling_version)
+        retrain = find_source_retrain(draft.state, source)
         draft.update_snapshot(
             source.model,
             source.snapshot,
             sampling=source.sampling,
             sampling_key=key,
             sampling_version=version,
-            is_sampling_unpublished=False,
+            sampling_condition=compute_condition_key(retrain.request.settings)
+            if retrain
+            else record.sampling_condition,
+            is_sampling_rejected=False,
         )
 
 

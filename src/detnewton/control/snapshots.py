@@ -59,8 +59,8 @@ def compute_condition_key(settings: TrainingSettings) -> str:
 
 
 def list_omitted_columns(record: SnapshotRecord, settings: TrainingSettings) -> list[str]:
-    """Return the weight and the offset with which a snapshot was published, unless `settings` have the same."""
-    if record.sampling is None or record.is_sampling_unpublished:
+    """Return the weight and the offset that were stated for a snapshot, unless `settings` have the same."""
+    if record.sampling is None or record.is_sampling_rejected:
         return []
     pairs = zip(record.sampling.columns[1:], Sampling.from_settings(settings).columns[1:], strict=True)
     return [column for column, own in pairs if column and fold_name(column) != fold_name(own or "")]
@@ -73,7 +73,7 @@ def _find_omitted_corrections(
     omitted_columns = {
         name: list_omitted_columns(record, request.settings)
         for name, record in state.get_model(request.model).snapshots.items()
-        if record.sampling and not record.is_sampling_unpublished
+        if record.sampling and not record.is_sampling_rejected
     }
     omitted_columns.setdefault(request.snapshot.name, [])
     if not any(omitted_columns.values()):
@@ -191,6 +191,9 @@ def select_backtest_rate(state: ClusterState, request: TrainingRequest, baseline
         other_rate = _find_recorded_rates(state, request, model_name).get(name)
         if other_rate and (other_rate != 1 or model_name == DEFAULT_MODEL):
             possible_rates.add(other_rate)
+    record = state.get_model(request.model).snapshots.get(name, SnapshotRecord())
+    if rates and record.sampling and record.sampling_condition and record.time == request.snapshot.time:
+        possible_rates.add(record.sampling.rate)  # It may describe the files, or the other `where`.
     if len(possible_rates) > 1:
         raise InputError(
             f"no retrain of model {request.model!r} has stated the sampling rate of {name!r}, which may be any of "

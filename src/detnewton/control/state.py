@@ -266,8 +266,8 @@ class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     """The `FileSet.snapshot_key` for which `sampling` was stated, and the last round on those files, or else 0."""
     sampling_condition: str = ""
     """`compute_condition_key` of the request that stated `sampling`. Release 0.5.0 omits it."""
-    is_sampling_unpublished: bool = False
-    """Only an attempt that was not published has stated it, so its weight or offset may be a mistake."""
+    is_sampling_rejected: bool = False
+    """Only an attempt that was rejected or failed has stated its weight and offset, so they may be a mistake."""
     verdict: ValidationResult | None = None
 
 

@@ -177,6 +177,17 @@ async def test_objection_ends_after_a_rollback_or_the_growth_of_the_pool(tmp_pat
     await pool.check_markers()
 
 
+async def test_objectors_do_not_displace_the_voters_of_a_grown_pool(tmp_path):
+    pool = Pool(tmp_path)
+    for _ in range(8):
+        pool.add_worker(MARKER)
+    with pytest.raises(IncompleteSnapshotError):
+        await pool.check_markers()
+    for _ in range(40):
+        pool.add_worker()
+    await pool.check_markers()
+
+
 async def test_abstentions_do_not_shorten_the_wait_for_a_voter(tmp_path, monkeypatch):
     monkeypatch.setattr(marker_check, "STRAGGLER_TIMEOUT_SECONDS", 0)
     pool, requests = Pool(tmp_path), []

@@ -16,7 +16,7 @@ from detnewton.readers.errors import DataUnavailableError
 from detnewton.training.retrain.messages import ListingReport, ListingRequest, MarkerQuery
 
 MAX_VOTER_COUNT = 15
-"""For each root. The choice depends only on names and objections, so a repeated check has the same result."""
+"""For each root, besides earlier objectors. They are chosen by name, so a repeated check has the same result."""
 MAX_SAMPLED_FILE_COUNT = 9
 ANSWER_TIMEOUT_SECONDS = 3.0
 STRAGGLER_TIMEOUT_SECONDS = 0.25
@@ -109,7 +109,8 @@ class MarkerCheck:
         names = (x.name for x in identities if site in (None, x.site) and x.site not in location.suspended_sites)
         names = (name for name in names if not self._hub.is_silent(name))
         objectors = set[str]().union(*self._objectors.values())  # Only an answer withdraws an objection.
-        return sorted(names, key=lambda name: (name not in objectors, compute_digest(name.encode())))[:MAX_VOTER_COUNT]
+        ranking = sorted(names, key=lambda name: compute_digest(name.encode()))
+        return [name for index, name in enumerate(ranking) if index < MAX_VOTER_COUNT or name in objectors]
 
 
 def _sample_paths(entries: Sequence[FileEntry], site: str | None) -> list[str]:
