@@ -66,14 +66,14 @@ class FaultyStore(FileStore):
         }
         byte_ranges._read_footer.cache_clear()
 
-    def add_fault(self, kind, name, count=1, file_index=0, row_group=0):
+    def add_fault(self, kind, name, count=1, file_index=0, row_group=0, quarter=1):
         """`name` is that of a column, "footer" or "magic"."""
         path = list(self.files)[file_index]
         offset = 0 if name == "magic" else len(self._contents[path]) - 100
         if name not in ("footer", "magic"):
             metadata = pq.read_metadata(io.BytesIO(self._contents[path])).row_group(row_group)
             column = metadata.column(self.tables[path].column_names.index(name))
-            offset = column.data_page_offset + column.total_compressed_size // 4
+            offset = column.data_page_offset + quarter * column.total_compressed_size // 4
         self.faults.append(fault := Fault(kind, path, offset, count))
         return fault
 

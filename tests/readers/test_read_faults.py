@@ -291,8 +291,9 @@ def test_repeated_read_of_a_segment_column_is_compared():
         return sum(map(count_conversions, worker.pipeline.read_scan(worker.pipeline.start_scan([0], slot="model"))))
 
     assert scan_split() == sum(table["converted"].to_numpy().sum() for table in worker.store.tables.values())
-    fault = worker.store.add_fault("corruption", "converted")
+    # Any one of that row group's chunks may still be in memory, so two are corrupted.
+    faults = [worker.store.add_fault("corruption", "converted", quarter=quarter) for quarter in (1, 3)]
     with suppress(ScanAbortedError):
         scan_split()
-    assert not fault.count
+    assert not any(fault.count for fault in faults)
     assert "changed since they were first read" in str(worker.pipeline.get_states("model")[0].failure)

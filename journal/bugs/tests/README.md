@@ -23,3 +23,4 @@
 - [A test deployment could take a port that another test had reserved](port-pair-shares-a-reserved-port.md)
 - [The throttling proxy doubled the latency of a frame's first TLS record](throttling-proxy-doubles-first-record-latency.md)
 - [The breakpoint of the cancellation test stopped another commit](cancellation-breakpoint-stops-another-commit.md)
+- [A test corrupted a chunk that was sometimes still in memory](corrupted-chunk-stays-in-memory.md)
