@@ -81,7 +81,7 @@
 - [The next due time replaces a promoted model with an older hour](next-due-time-replaces-promotion.md)
 - [Eight workers with stale mounts outvoted any larger pool](objectors-outvote-grown-pool.md)
 - [An obsolete outcome hid that of an automatic follow-up](obsolete-outcome-hides-follow-up.md)
-- [A correction of a window's older hour during the rounds is missed (open)](older-correction-is-missed.md)
+- [A correction of a window's older hour during the rounds was missed (partly open)](older-correction-is-missed.md)
 - [A request for yesterday's snapshot makes the schedule skip fresh hours](older-request-stalls-schedule.md)
 - [A request for an older hour failed the scheduled hour that waited](older-request-supersedes-scheduled-hour.md)
 - [Rewrites of an older hour starved a long retrain](older-rewrites-starve-retrain.md)

@@ -5,9 +5,8 @@ retrain of 11 s was at its fifth attempt after 45 s.
 
 **Cause.** That listing restarted the attempt for a change of any snapshot.
 
-**Fix.** Once a listing since the last read has confirmed the whole window, the final one compares only the newest snapshot. The same retrain was published in its first attempt.
+**Fix.** After [one such restart](older-correction-is-missed.md), the final listing compares only the newest snapshot, once a listing since the last read has confirmed the whole window.
 
 **Test.** `test_final_check_accepts_only_a_rewrite_of_a_confirmed_older_snapshot` in `tests/nodes/coordinator/test_file_watcher.py`.
 
-**Cost.** An older hour's correction during the rounds reaches only the next window, although release 0.5.0's manual promised a new attempt.
-The case `older` of `test_correction_during_the_last_round_is_published` is an expected failure for that. Rewrites of the newest snapshot still restart the retrain each time.
+**Cost.** A second correction of an older hour during the rounds reaches only the next window. Rewrites of the newest snapshot still restart the retrain each time.

@@ -153,6 +153,8 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """It repeats an attempt that left data out, or whose files had other change times."""
     error_count: int = 0
     """The unexpected exceptions of the attempts that it continues."""
+    follows_older_change: bool = False
+    """An attempt that it continues was restarted, because a listing found an older snapshot of its window changed."""
     yielded_at: float | None = None
     """The Unix time at which it last yielded because of a delay, unless it has saved a round since."""
     rounds: list[RoundOverview] = []

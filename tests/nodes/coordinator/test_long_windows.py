@@ -136,24 +136,45 @@ async def test_new_leader_neither_lists_nor_plans_unchanged_snapshots(cluster, m
     assert set(cluster.listed_names) == set(cluster.planned_names) == {"hour-5", "hour-3"}
 
 
-@pytest.mark.parametrize(
-    "hour",
-    [2, pytest.param(1, marks=expect_known_issue("the final listing compares only the newest snapshot"))],
-    ids=["newest", "older"],
-)
-async def test_correction_during_the_last_round_is_published(cluster, monkeypatch, hour):
+def correct_in_last_rounds(cluster, monkeypatch, hours):
+    """Rewrite a file of one of `hours` in each attempt's last round. Return the list of the rewritten ones."""
     build_commit, corrected_hours = MachineDriver.build_commit, []
 
     async def correct_files(driver):
         draft = await build_commit(driver)
-        if draft.record.outcome and not corrected_hours:
+        if draft.record.outcome and len(corrected_hours) < len(hours):
             [runner] = cluster.leader._runners.values()
             assert await asyncio.wait_for(runner._files.wait_until_confirmed(), 60)
-            write_file(cluster.root, hour, 0, row_count=2000)
+            hour = hours[len(corrected_hours)]
+            write_file(cluster.root, hour, 0, row_count=2000 + 100 * len(corrected_hours))
             (cluster.root / f"hour-{hour}/_manifest.json").unlink(missing_ok=True)
             corrected_hours.append(hour)
         return draft
 
     monkeypatch.setattr(MachineDriver, "build_commit", correct_files)
+    return corrected_hours
+
+
+@pytest.mark.parametrize(
+    "hours",
+    [
+        [2],
+        [1],
+        [2, 0],
+        [1, 2],
+        pytest.param([1, 0], marks=expect_known_issue("older snapshots restart a retrain only once")),
+    ],
+    ids=str,
+)
+async def test_correction_during_the_last_round_is_published(cluster, monkeypatch, hours):
+    corrected_hours = correct_in_last_rounds(cluster, monkeypatch, hours)
     await publish_window(cluster, 2, [2, 1, 0])
-    assert corrected_hours == [hour]
+    assert corrected_hours == hours
+
+
+async def test_rewrites_of_an_older_snapshot_in_every_last_round_do_not_starve_the_retrain(cluster, monkeypatch):
+    corrected_hours, term = correct_in_last_rounds(cluster, monkeypatch, [1] * 10), cluster.leader.term
+    retrain_id = await submit_snapshot(term, None, "hour-2", window=3, gate=False, warm_start=False)
+    await wait_until_async(lambda: term.saved_state.retrains[retrain_id].is_finished)
+    assert term.state.retrains[retrain_id].attempt.state is RetrainState.PUBLISHED
+    assert corrected_hours == [1, 1]

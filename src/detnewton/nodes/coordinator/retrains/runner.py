@@ -344,7 +344,7 @@ class RetrainRunner:
         draft, seconds = await self._driver.build_commit(), time.monotonic() - start_time
         is_confirmed, needs_check = self.is_renewing, decision.has_new_rows
         if draft.record.outcome is not None and not (is_confirmed or needs_check):
-            files.request_check(covers_older=False)
+            files.request_check(covers_older=not self.retrain.attempt.follows_older_change)
         while True:
             async with self._term.lock_writes(self.retrain.target):
                 version = await self._term.log.get_next_version()
