@@ -73,15 +73,16 @@ def train_candidates(
 ) -> Iterator[TrainingResult]:
     """Start each candidate from the last one that converged. `run_retrain` takes the fields of a request.
 
-    Raise `DetnewtonError` after the last candidate if the snapshot or its window has changed since the first.
+    Raise `DetnewtonError` after the last candidate if the snapshot, its window or its features have changed.
     """
-    files_digests, windows = set(), list[set[str]]()
+    files_digests, windows, columns = set(), list[set[str]](), list[set[str]]()
     for penalties in grid:
         # Held-out rows are scored by the workers that answer a round, so a comparison needs all of them in each.
         fields = {**penalties.get_fields(), "minimum_coverage": 1.0, "initial_model": initial_model}
         result = run_retrain(**fields)
         files_digests.add(result.files_digest)
         windows.append(set(result.model.older_snapshots))
+        columns.append(set[str]().union(*result.model.list_input_columns()))
         if result.model.converged:
             if result.held_out is None:
                 raise InputError("no row with a positive sample weight is held out: raise --holdout-fraction")
@@ -94,6 +95,11 @@ def train_candidates(
         )
     if len(files_digests) > 1:
         raise DetnewtonError("the snapshot's data has changed since the first candidate: repeat the sweep")
+    if names := sorted(set.union(*columns) - set.intersection(*columns)):
+        raise DetnewtonError(
+            f"only some candidates have the features {format_names(names)}, as when a column is reserved as a label "
+            "during the sweep: repeat it"
+        )
 
 
 def summarize_candidate(result: TrainingResult) -> Candidate:

@@ -47,6 +47,8 @@ def is_settled(state: ClusterState, retrain: Retrain, attempt: Attempt, files: F
         return False
     if attempt.state is RetrainState.PUBLISHED and retrain.request.publish:
         return is_in_service(state, retrain, attempt)
+    if not {retrain.request.settings.label, *attempt.reserved_columns}.issuperset(state.reserved_labels.values()):
+        return False  # Its model may have a later label as a feature.
     return attempt.state is not RetrainState.FAILED
 
 

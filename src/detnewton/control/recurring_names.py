@@ -34,8 +34,9 @@ def describe_earlier_files(record: SnapshotRecord, retrain: Retrain, files: File
         # An object that is rewritten with the same bytes keeps its site's key, so a summary takes precedence.
         summarized_sites = summaries.keys() & record.file_summaries.keys()
         sites |= same_sites if same_sites == compared_sites else same_sites - summarized_sites
-        # Without listed files or a manifest, the key does not depend on the content.
-        if files.snapshot_key == record.previous_key and (files.file_count or retrain.request.manifest):
+        # Without listed files, a request's manifest or the root's hashes, the key does not depend on the content.
+        has_content_key = files.file_count or retrain.request.manifest or not files.is_unidentified
+        if files.snapshot_key == record.previous_key and has_content_key:
             sites.add("")
     if not sites:
         if cause := _describe_early_writes(name, retrain.request.pattern, summaries, now):

@@ -8,6 +8,7 @@ import msgspec
 from detnewton.errors import DetnewtonError
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.content_digests import WorkerFingerprints, compute_content_digest
 from detnewton.formats.reports import FailedCheck
 from detnewton.formats.settings import TrainingSettings
 
@@ -61,6 +62,16 @@ def has_content_key(catalog: Catalog) -> bool:
     if catalog.site_digests:
         return catalog.is_listed
     return all(shard.fingerprint or shard.file_fingerprints for shard in catalog.shards)
+
+
+def compute_review_key(catalog: Catalog, settings: TrainingSettings, fingerprints: WorkerFingerprints) -> str:
+    """Return `compute_snapshot_key`, extended by the content that only workers have stated, if there is any."""
+    key, content = compute_snapshot_key(catalog, settings), compute_content_digest([fingerprints])
+    return f"{key}:{content[:16]}" if content else key
+
+
+def get_snapshot_key(review_key: str) -> str:
+    return review_key.partition(":")[0]
 
 
 def compute_settings_digest(settings: TrainingSettings) -> str:

@@ -78,6 +78,7 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
     """That of the model in service. Once the retrain has converged, the one that its publication establishes."""
     snapshots: list[str]
     keys: list[str]
+    """See `compute_review_key`. Each round updates them, because workers state their content during the retrain."""
     logical_times: dict[int, int] = {}
     """The newest snapshot's, if it has one, and those of the older ones if their names recur."""
     snapshot_ages: tuple[int, ...] = ()
@@ -108,6 +109,11 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
             self._list_ages(set(self.baseline.accepted_keys)) if settings.gate else ungated_ages,
             self._list_ages(set(self.baseline.compatible_keys)) if settings.window > 1 else [],
         )
+
+    def needs_further_sums(self, keys: list[str], settings: TrainingSettings) -> bool:
+        """Return whether `keys` withdraw the acceptance of a snapshot, whose sums the rounds have not asked for."""
+        old, new = self.build_query(settings), replace(self, keys=keys).build_query(settings)
+        return not (set(new.score_ages) <= set(old.score_ages) and set(new.column_ages) <= set(old.column_ages))
 
     def find_shared_ages(self) -> set[int]:
         """Return the snapshots that the model in service was trained on, even if their files have been replaced."""
@@ -197,8 +203,9 @@ def start_review(
     context: ReviewContext,
     input_change: InputChange | None = None,
     served_version: int | None = None,
+    keys: list[str] | None = None,
 ) -> Review:
-    """`feature_names` are in the optimizer's order."""
+    """`feature_names` are in the optimizer's order. `keys` are needed if workers have stated any content."""
     baseline, settings, names = context.baseline, spec.settings, [catalog.snapshot for catalog in catalogs]
     if context.is_independent or baseline.label not in (None, settings.label):
         baseline, input_change, served_version = Baseline(), None, None
@@ -221,7 +228,7 @@ def start_review(
             compatible_keys=baseline.compatible_keys if column_digest == baseline.column_digest else [],
         ),
         snapshots=names,
-        keys=[compute_snapshot_key(catalog, settings) for catalog in catalogs],
+        keys=keys or [compute_snapshot_key(catalog, settings) for catalog in catalogs],
         logical_times=_find_logical_times(names, spec),
         snapshot_ages=spec.snapshot_ages,
         failed_check=context.failed_check,

@@ -45,7 +45,7 @@ from detnewton.validation.default_values import (
 from detnewton.validation.gate import build_report, check_loss
 from detnewton.validation.id_information import accept_fields, check_fields, measure_fields
 from detnewton.validation.information import estimate_information
-from detnewton.validation.ledger import UnfitSnapshotsError, ValidationResult, compute_settings_digest
+from detnewton.validation.ledger import UnfitSnapshotsError, ValidationResult, compute_settings_digest, get_snapshot_key
 from detnewton.validation.loss_check import LossComparison
 from detnewton.validation.named_table import NamedTable
 from detnewton.validation.offsets import OffsetFit, measure_offset
@@ -341,7 +341,7 @@ class _WindowValidator:
 
     def _add_verdict(self, age: int, cause: str, depends_on_columns: bool) -> None:
         settings_digest = compute_settings_digest(self._settings) if depends_on_columns else ""
-        verdict = ValidationResult(self._review.keys[age], cause, settings_digest=settings_digest)
+        verdict = ValidationResult(get_snapshot_key(self._review.keys[age]), cause, settings_digest=settings_digest)
         self._verdicts.setdefault(self._review.snapshots[age], verdict)
 
     def _validate_columns(self) -> ColumnDecision:

@@ -66,6 +66,7 @@ from detnewton.training.scheduler.scheduler import Scheduler
 from detnewton.training.scheduler.shard_verification import RootHash
 from detnewton.training.scheduler.split_table import SplitTable
 from detnewton.training.scheduler.suspicion import RequestClock
+from detnewton.validation.ledger import compute_review_key
 from detnewton.validation.review import ReviewContext, start_review
 from detnewton.validation.served_model import ServedModel, build_served_model
 
@@ -475,6 +476,18 @@ class RetrainMachine:
         self._parent, self._round = self._create_parent(checkpoint.feature_names, encoding), None
         return True
 
+    def _compute_review_keys(self) -> list[str]:
+        settings, comparisons = self._start.spec.settings, self._copies.comparisons
+        return [compute_review_key(item.catalog, settings, item.list_worker_fingerprints()) for item in comparisons]
+
+    def _restart_review(self, current: Round) -> bool:
+        """Return whether workers have replaced an accepted snapshot's files, so that the retrain starts again."""
+        checkpoint, settings = current.parent.checkpoint, self._start.spec.settings
+        if not (checkpoint.review and checkpoint.review.needs_further_sums(self._compute_review_keys(), settings)):
+            return False
+        self._parent, self._round = self._create_parent(checkpoint.feature_names, checkpoint.encoding), None
+        return True
+
     def _create_parent(self, feature_names: list[str], encoding: Encoding | None = None) -> Parent:
         if len(feature_names) > MAX_FEATURE_COUNT:
             raise InputError(f"{len(feature_names)} features exceed the limit of {MAX_FEATURE_COUNT}")
@@ -506,7 +519,14 @@ class RetrainMachine:
             feature_names=feature_names,
             optimizer=state,
             review=start_review(
-                start.window.catalogs, start.spec, state.feature_names, encoding, context, served.change, version
+                start.window.catalogs,
+                start.spec,
+                state.feature_names,
+                encoding,
+                context,
+                served.change,
+                version,
+                self._compute_review_keys(),
             ),
             attempt=start.attempt,
             encoding=encoding,
@@ -548,7 +568,7 @@ class RetrainMachine:
             is_start = current.state.frame is None
             may_close = supervisor.may_close(assessment, current.state.plan.is_awaited, is_start, now)
             if may_close and not self._copies.list_awaited_names(now):
-                if self._update_id_types(supervisor, current):
+                if self._update_id_types(supervisor, current) or self._restart_review(current):
                     self._plan_splits(now)
                 else:
                     self._close_round(supervisor, current, now)
@@ -581,6 +601,7 @@ class RetrainMachine:
             worker_count=sum(worker.is_usable for worker in self.members.workers.values()),
             readers=supervisor.scheduler.readers,
             responsive_sites=frozenset(worker.site for worker in self.members.workers.values() if worker.is_responsive),
+            review_keys=self._compute_review_keys(),
             summary_fields=self.members.reporter.summarize_round(supervisor, now),
         )
         counted = supervisor.layout_id, int(supervisor.is_counted.sum())

@@ -43,7 +43,7 @@ from detnewton.nodes.coordinator.inputs.table_window import (
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.readers.errors import DataUnavailableError
 from detnewton.readers.names import SUCCESS_MARKER
-from detnewton.validation.ledger import ValidationResult, compute_snapshot_key
+from detnewton.validation.ledger import ValidationResult, compute_snapshot_key, has_content_key
 
 REMOTE_THREAD_COUNT = 8
 """Local directories are listed by one thread: more would only contend for the GIL, also with the event loop."""
@@ -215,7 +215,8 @@ def list_window(
             logical_time, selected = find_period_start(pattern, logical_times[name]), prune_files(snapshot)
             summaries[name] = _summarize_snapshot(selected, snapshot.marker_identities, logical_time)
             key = compute_snapshot_key(snapshot.catalog, spec.settings)
-            if snapshot.files.entries and (cause := describe_other_cycle(name, logical_time, key, summaries[name])):
+            is_identified = snapshot.files.entries or has_content_key(snapshot.catalog)
+            if is_identified and (cause := describe_other_cycle(name, logical_time, key, summaries[name])):
                 return cause
         if (verdict := find_verdict(snapshot.catalog)) and not verdict.is_replaced:
             unreplaced_names.add(name)
@@ -263,6 +264,10 @@ def _summarize_snapshot(
     """A site's summary identifies the marker of its root too, because an earlier cycle's declares nothing final."""
     files = zip(snapshot.files.entries, snapshot.files.modification_times_ns, strict=False)
     summaries = summarize_files(logical_time, files)
+    if not snapshot.files.entries and has_content_key(snapshot.catalog):
+        # No worker registers files that a manifest identifies, so only their marker dates them.
+        for prefix, (time_ns, *_) in marker_identities.items():
+            summaries[prefix.removesuffix("/")] = FileSummary(logical_time, time_ns, time_ns, ())
     for site, summary in summaries.items():
         if identity := marker_identities.get(f"{site}/", marker_identities.get("")):
             summaries[site] = summary.attach_marker(*identity)
