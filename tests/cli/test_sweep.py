@@ -117,6 +117,27 @@ def test_sweep_fails_if_a_file_is_replaced_by_one_with_the_same_row_count(tmp_pa
         next(results)
 
 
+def test_sweep_compares_no_candidate_that_has_a_reserved_label_as_a_feature(tmp_path, start_cluster):
+    columns = build_columns(2000, seed=0)
+    columns["converted"] = columns["label"] * (columns["x0"] > 0)
+    write_columns(tmp_path / "data" / "hour-0" / "part.parquet", columns).with_name("_SUCCESS").touch()
+    client = start_cluster(tmp_path / "data", "--workers", 1, "--holdout-fraction", 0.1, replica_count=1).client
+
+    def run_retrain(**fields):
+        return fetch_result(client, client.wait_for_retrain(client.submit_retrain("hour-0", publish=False, **fields)))
+
+    grid = order_grid([1e-1, 1e-2], [0.0])
+    results = train_candidates(grid, run_retrain, None)
+    assert "converted" in next(results).model.feature_names
+    client.wait_for_retrain(client.submit_retrain("hour-0", model="conversions", label="converted"))
+    with pytest.raises(DetnewtonError, match=r"only some candidates have the features .*converted"):
+        list(results)
+
+    repeated = list(train_candidates(grid, run_retrain, None))
+    assert [result.model.feature_names for result in repeated] == [["x0", "x1", "x2", "x3", "x4"]] * 2
+    assert run_retrain(**grid[0].get_fields(), minimum_coverage=1.0).model.version == repeated[0].model.version
+
+
 def test_sweep_without_a_converged_candidate_exits_1(tmp_path):
     path = write_columns(tmp_path / "rows.parquet", build_columns())
     result = run_command("sweep", path, "--l2", "1e-3,1e-4", "--max-rounds", 1, "--output", tmp_path / "best.json")

@@ -244,6 +244,9 @@ def _confirm_publication(draft: StateDraft, retrain: Retrain, command: SubmitRet
         retrain = draft.update_retrain(retrain.id, request_revision=draft.advance_revision())
         permissions = {"allows_older": command.allows_older, "allows_label_change": command.allows_label_change}
         confirm_request(draft, replace(retrain, **permissions))
+        last = draft.state.retrains.get(draft.state.get_model(retrain.request.model).last_retrain_id)
+        if last and last.request.snapshot == retrain.request.snapshot:  # Another snapshot's failure still applies.
+            report_outcome(draft, retrain)
 
 
 def record_content(draft: StateDraft, command: RecordContent) -> None:

@@ -405,7 +405,7 @@ class RetrainMachine:
             # An earlier leader has profiled at least the splits that it has counted.
             counted = self._resumed[0] if self._resumed else table
             self._late_files.set_splits(counted, np.isnan(counted.training_weights))
-        self._late_files.set_table(table)
+        self._late_files.set_table(table, old_table if encoding and table.settings.needs_encoding else None)
         if self._parent is None or self._late_files.is_due:
             names = encoding.list_selected_names() if encoding else self._start.window.feature_names
             if names is None:

@@ -44,7 +44,10 @@ class LateFiles:
         self._keys = {key for key in keys if self._repetition_counts[key] < _MAX_REPETITION_COUNT}
         self.is_due, self._returned_keys = False, set()
 
-    def set_table(self, table: SplitTable) -> None:
+    def set_table(self, table: SplitTable, old_table: SplitTable | None) -> None:
+        """A file that a worker has listed since `old_table` was planned is late too."""
+        if old_table and old_table is not table:
+            self._keys |= _collect_keys(table) - _collect_keys(old_table)
         self.splits = _find_splits(table, self._keys)
 
     def check_return(self, supervisor: Supervisor) -> bool:
@@ -175,6 +178,10 @@ def _list_keys(table: SplitTable, index: int) -> list[tuple[str, str]]:
     split = table.records[index].split
     names = [file.path for file in split.files] if split else table.shards[table.shard_indices[index]].names
     return [(table.snapshots[table.get_age(index)], name) for name in names]
+
+
+def _collect_keys(table: SplitTable) -> set[tuple[str, str]]:
+    return {key for index in range(len(table)) if table.records[index].split for key in _list_keys(table, index)}
 
 
 def _find_splits(table: SplitTable, keys: set[tuple[str, str]]) -> list[int]:

@@ -1,0 +1,13 @@
+# With a root of manifests, a recurring name published the previous day's files
+
+**Found by** a model that wrote none of the code, testing shards on the workers' own disks.
+
+**Symptom.** The root had only `_manifest.json` and `_SUCCESS`. Today's `hour-05` was late, and its retrain published yesterday's rows in place of a newer model. Windows took them too.
+
+**Cause.** One check of cycles used the root's files, and the other the workers' registrations. A manifest with hashes has neither.
+
+**Fix.** Such a snapshot's marker is compared and dated as a root's files are, and a manifest that equals the previous time's counts as the same files.
+
+**Tests.** `test_recurring_name_waits_for_a_new_manifest_and_marker` and the test after it, in `tests/nodes/coordinator/test_private_disk_history.py`.
+
+**Cost.** The root's marker must be rewritten in every cycle, as with files in the root. No request is added.

@@ -1,0 +1,171 @@
+"""Snapshots whose files only the workers' disks hold are told apart by their content, with real processes."""
+
+import asyncio
+import contextlib
+import itertools
+import shutil
+import time
+
+import numpy as np
+import pytest
+
+from detnewton.cluster.ports import HOST, PortReservations
+from detnewton.config.deployment import load_config
+from detnewton.nodes.coordinator.process import open_replica
+from detnewton.nodes.coordinator.retrains.driver import MachineDriver
+from detnewton.storage.log.entry import Channel
+from testing.commands import run_successfully
+from testing.deployment import run_deployment, run_node
+from testing.known_issues import check_expectation, expect_known_issue
+from testing.shards import build_columns, write_columns
+from testing.waiting import wait_until, wait_until_async
+from tests.nodes.coordinator.idle_leader import submit_snapshot
+
+SHARDS = ("country=de", "country=fr")
+ROW_COUNT = 5000
+START_TIME = (int(time.time()) // 86400 - 2) * 86400
+
+
+class Site:
+    """A root, and a disk for each shard."""
+
+    def __init__(self, directory):
+        self.directory, self.root, self._marker_count = directory, directory / "root", itertools.count()
+        for name in ("root", *SHARDS):
+            (directory / name).mkdir()
+
+    def write_snapshot(self, name, seed, change_columns=lambda columns: None, has_manifest=False):
+        for index, shard in enumerate(SHARDS):
+            change_columns(columns := build_columns(ROW_COUNT + seed, seed=(seed, index)))
+            for path in (self.directory / shard, self.root):
+                write_columns(path / name / shard / "part-0.parquet", columns)
+        if has_manifest:
+            run_successfully("manifest", self.root / name, "--write")
+        for shard in SHARDS:
+            shutil.rmtree(self.root / name / shard)
+        for path in ("root", *SHARDS):
+            (self.directory / path / name / "_SUCCESS").write_text(str(next(self._marker_count)))
+        return name
+
+    @contextlib.contextmanager
+    def run_cluster(self, has_root=True, running_shards=SHARDS):
+        options = [*(f"--shard={shard}" for shard in SHARDS), f"--max-shard-rows={2 * ROW_COUNT}"]
+        options += ["--data", self.root] if has_root else []
+        workers = [["--name", shard, "--data-directory", self.directory / shard] for shard in running_shards]
+        with run_deployment(self.directory / "deployment", options, workers) as client:
+            yield client
+
+
+@pytest.fixture
+def site(tmp_path):
+    return Site(tmp_path)
+
+
+def publish_snapshot(client, name, **fields):
+    status = client.wait_for_retrain(client.submit_retrain(name, minimum_coverage=1, **fields), timeout_seconds=120)
+    assert status.state == "published", status.reason
+    return status, client.get_model(status.version)
+
+
+def select_hour(hour):
+    return {"snapshot_pattern": "hour-%H", "logical_time": START_TIME + 3600 * hour}
+
+
+def remove_clicks(columns):
+    columns["label"][np.arange(len(columns["label"])) % 10 > 0] = 0
+
+
+def scale_column(columns):
+    columns["x0"] *= 1000
+
+
+@pytest.mark.parametrize(
+    ("change_columns", "expected"),
+    [(remove_clicks, ["hour-2"]), (scale_column, ["hour-2"]), (lambda columns: None, ["hour-3", "hour-2"])],
+    ids=["lost_clicks", "other_units", "healthy"],
+)
+def test_rewritten_older_snapshot_is_judged_again(site, change_columns, expected):
+    with site.run_cluster() as client:
+        for hour in (1, 2, 3):
+            publish_snapshot(client, site.write_snapshot(f"hour-{hour}", hour), window=3)
+        site.write_snapshot("hour-3", 30, change_columns)
+        _, model = publish_snapshot(client, site.write_snapshot("hour-4", 4), window=3)
+    assert model.older_snapshots == expected
+
+
+def test_new_rows_under_a_constant_name_are_out_of_sample(site):
+    with site.run_cluster(has_root=False) as client:
+        statuses = [
+            publish_snapshot(client, site.write_snapshot("latest", hour), logical_time=START_TIME + 3600 * hour)[0]
+            for hour in range(3)
+        ]
+    assert [status.served_evaluation.is_in_sample for status in statuses[1:]] == [False, False]
+
+
+def test_recurring_name_waits_for_a_new_manifest_and_marker(site):
+    with site.run_cluster() as client:
+        for hour, name in (5, "hour-05"), (28, "hour-04"):
+            publish_snapshot(client, site.write_snapshot(name, hour, has_manifest=True), **select_hour(hour))
+        retrain_id = client.submit_retrain("hour-05", minimum_coverage=1, **select_hour(29))
+        assert "still has the files of an earlier due time" in client.get_retrain(retrain_id).reason
+        site.write_snapshot("hour-05", 29, has_manifest=True)
+        status = client.wait_for_retrain(retrain_id, timeout_seconds=120)
+        assert (status.state, client.get_model(status.version).row_count) == ("published", 2 * (ROW_COUNT + 29))
+
+
+@pytest.mark.parametrize(("is_rewritten", "expected"), [(False, ["hour-04"]), (True, ["hour-05"])])
+def test_window_takes_a_manifest_only_in_its_own_cycle(site, is_rewritten, expected):
+    with site.run_cluster() as client:
+        for hour, name in (5, "hour-05"), (28, "hour-04"):
+            publish_snapshot(client, site.write_snapshot(name, hour, has_manifest=True), **select_hour(hour))
+        if is_rewritten:
+            site.write_snapshot("hour-05", 29, has_manifest=True)
+        name = site.write_snapshot("hour-06", 30, has_manifest=True)
+        _, model = publish_snapshot(client, name, window=2, **select_hour(30))
+    assert model.older_snapshots == expected
+
+
+async def test_file_that_is_added_during_the_rounds_extends_the_encoding(tmp_path, monkeypatch):
+    disk, config_path, build_commit = tmp_path / "disk", tmp_path / "deployment.toml", MachineDriver.build_commit
+
+    def write_part(index, categories):
+        columns = build_columns(1000, seed=index) | {"campaign": np.resize(categories, 1000)}
+        write_columns(disk / f"hour-1/east/part-{index}.parquet", columns)
+        (disk / "hour-1/_SUCCESS").write_text(str(index))
+
+    async def add_part(driver):
+        if not (disk / "hour-1/east/part-1.parquet").exists():
+            write_part(1, ["c", "d"])
+        return await build_commit(driver)
+
+    write_part(0, ["a", "b"])
+    monkeypatch.setattr(MachineDriver, "build_commit", add_part)
+    with PortReservations() as ports:
+        address = f"{HOST}:{ports.reserve_free_port()}"
+        run_successfully("init", tmp_path, "--replica", address, "--shard=east", "--max-shard-rows=2000")
+        async with open_replica(load_config(config_path), "replica-0") as replica, asyncio.TaskGroup() as tasks:
+            await replica.history.catch_up(force=False)
+            task, leader = tasks.create_task(replica.run()), replica.leader
+            with run_node("worker", "--config", config_path, "--name=east", "--data-directory", disk):
+                await wait_until_async(lambda: leader.term and leader.hub.get_workers())
+                retrain_id = await submit_snapshot(leader.term, None, "hour-1", categorical=("campaign",))
+                await wait_until_async(lambda: leader.term.saved_state.retrains[retrain_id].is_finished)
+                model = (await leader.term.log.read_channel(Channel.PUBLISHED)).decode_model()
+            task.cancel()
+    assert model.row_count == 2000
+    assert {f'campaign="{name}"' for name in "abcd"} <= set(model.feature_names)
+
+
+@expect_known_issue("only a file shows whether a stored column overrides its directory's key")
+def test_lost_partition_that_where_cannot_match_delays_no_retrain(site):
+    site.write_snapshot("hour-1", 1, has_manifest=True)
+    with site.run_cluster(running_shards=SHARDS[:1]) as client:
+        retrain_id = client.submit_retrain("hour-1", where="country = 'de'")
+
+        def is_decided():
+            status = client.get_retrain(retrain_id)
+            return status.state == "published" or (status.state == "delayed" and "coverage is 50.0%" in status.reason)
+
+        wait_until(is_decided)
+        status = client.get_retrain(retrain_id)
+    check_expectation(status.state == "published", status.reason)
