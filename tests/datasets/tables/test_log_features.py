@@ -22,6 +22,7 @@ from pyroaring import BitMap64
 
 from detnewton.datasets.partitions import create_partition_filter
 from detnewton.datasets.table_logs.delta_actions import _recent_versions
+from detnewton.datasets.table_logs.iceberg_io import StoreFileIO
 from detnewton.datasets.table_logs.roots import find_current_files, open_table_log
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import TrainingSettings
@@ -121,7 +122,7 @@ def test_delta_mode_name_ignores_the_field_ids_of_a_file(tmp_path):
     assert_optimum(train_model(path), ROWS)
 
 
-def add_delete_file(table, path, content):
+def add_delete_file(table, path, content, entry_count=1):
     [task] = table.scan().plan_files()
     if path.suffix == ".parquet":
         pq.write_table(pa.table({"file_path": [task.file.file_path] * len(DELETED_ROWS), "pos": DELETED_ROWS}), path)
@@ -135,7 +136,8 @@ def add_delete_file(table, path, content):
     )
     file.spec_id = table.spec().spec_id
     with table.transaction() as transaction, transaction.update_snapshot().fast_append() as snapshot:
-        snapshot.append_data_file(file)
+        for _ in range(entry_count):
+            snapshot.append_data_file(file)
 
 
 def test_iceberg_position_deletes_apply_and_equality_deletes_are_refused(tmp_path):
@@ -297,20 +299,51 @@ def test_delta_table_in_azure(tmp_path):
         assert_optimum(train_model(bucket.format_uri("table/hour=2")), create_rows(2, 1))
 
 
-def test_iceberg_deletion_vector(tmp_path):
-    (table := create_iceberg_table(tmp_path)).append(ROWS)
+def write_puffin_file(path, table):
     [task] = table.scan().plan_files()
     bitmap = struct.pack("<i", 1681511377) + BitMap64(DELETED_ROWS.tolist()).serialize()
     content = struct.pack(">i", len(bitmap)) + bitmap + struct.pack(">I", zlib.crc32(bitmap))
     blob = {"type": "deletion-vector-v1", "fields": [], "snapshot-id": -1, "sequence-number": -1, "offset": 4}
     blob |= {"length": len(content), "properties": {"referenced-data-file": task.file.file_path}}
     footer = json.dumps({"blobs": [blob]}).encode()
-    (path := tmp_path / "a.puffin").write_bytes(
-        b"PFA1".join([b"", content, footer + struct.pack("<q", len(footer)), b""])
-    )
+    path.write_bytes(b"PFA1".join([b"", content, footer + struct.pack("<q", len(footer)), b""]))
+    return len(content)
+
+
+def test_iceberg_deletion_vector(tmp_path):
+    (table := create_iceberg_table(tmp_path)).append(ROWS)
+    write_puffin_file(path := tmp_path / "a.puffin", table)
     add_delete_file(table, path, DataFileContent.POSITION_DELETES)
     [file] = find_current_files(table.metadata_location)
     assert file.metadata.deleted_rows == encode_deleted_rows(DELETED_ROWS)
+
+
+def test_flipped_bit_in_an_iceberg_deletion_vector_is_refused(tmp_path):
+    (table := create_iceberg_table(tmp_path)).append(ROWS)
+    byte_count = write_puffin_file(path := tmp_path / "a.puffin", table)
+    add_delete_file(table, path, DataFileContent.POSITION_DELETES)
+    intact = path.read_bytes()
+    for offset in {*range(4, 44), *range(byte_count - 4, byte_count + 4)}:
+        path.write_bytes(intact[:offset] + bytes([intact[offset] ^ 1]) + intact[offset + 1 :])
+        with pytest.raises(InputError, match=r"a\.puffin fails its checksum"):
+            find_current_files(table.metadata_location)
+
+
+def test_puffin_file_is_read_once_for_all_its_entries(tmp_path, monkeypatch):
+    (table := create_iceberg_table(tmp_path)).append(ROWS)
+    write_puffin_file(path := tmp_path / "a.puffin", table)
+    add_delete_file(table, path, DataFileContent.POSITION_DELETES, entry_count=3)
+    locations, new_input = [], StoreFileIO.new_input
+    monkeypatch.setattr(StoreFileIO, "new_input", lambda io, name: locations.append(name) or new_input(io, name))
+    find_current_files(table.metadata_location)
+    assert locations.count(path.as_uri()) == 1
+
+
+def test_equality_deletes_that_precede_every_data_file_are_ignored(tmp_path):
+    (table := create_iceberg_table(tmp_path)).append(create_rows(2, 1))
+    add_delete_file(table, tmp_path / "values.parquet", DataFileContent.EQUALITY_DELETES)
+    table.append(ROWS)
+    assert list_files(table.metadata_location, "hour=1").file_count == 1
 
 
 def test_where_selects_the_partitions_of_both_formats(tmp_path):

@@ -1,23 +1,27 @@
 """The order of a table's partitions, their markers, and the evidence that one is complete."""
 
+import json
 import random
 import time
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from deltalake import write_deltalake
+from deltalake import DeltaTable, write_deltalake
 from pyiceberg.catalog import load_catalog
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.types import StringType
 
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.datasets.listing import DataLocation
+from detnewton.datasets.table_logs import iceberg
 from detnewton.datasets.table_logs.roots import open_table_log
 from detnewton.formats.settings import RetrainSpec, TrainingSettings
 from detnewton.nodes.coordinator.inputs.discovery import find_newest_snapshot
+from detnewton.nodes.coordinator.inputs.listing import _find_absent_root
 from detnewton.nodes.coordinator.inputs.table_window import iterate_partitions
 from detnewton.nodes.coordinator.inputs.window import list_window
 from testing.tables import create_iceberg_table, create_rows
@@ -142,6 +146,39 @@ def test_future_row_completes_no_hour_when_its_time_has_come(tmp_path):
     assert find_complete_name(tmp_path) == f"key={complete_key}"
     write_delta(tmp_path, {misdated_key: 10})
     assert find_complete_name(tmp_path) == f"key={open_key}"
+
+
+@pytest.mark.parametrize("is_misdated", [True, False])
+def test_compaction_keeps_the_write_time_of_rows(tmp_path, is_misdated):
+    complete_key, open_key, last_key = format_hours([-4, -3, -1])
+    write_delta(write_delta(tmp_path, {complete_key: 50, open_key: 20, last_key: 1}), {last_key: 1})
+    for version in (2, 3) if is_misdated else (2,):
+        commit = tmp_path / f"_delta_log/{version:020d}.json"
+        start, _, rest = commit.read_text().partition('"modificationTime":')
+        commit.write_text(f'{start}"modificationTime":{int(rest[:13]) - 2 * 3_600_000}{rest[13:]}')
+    assert DeltaTable(tmp_path).optimize.compact()["numFilesAdded"] == 1
+    assert find_complete_name(tmp_path) == f"key={complete_key if is_misdated else open_key}"
+
+
+def test_tag_on_an_old_snapshot_lets_no_future_row_complete_an_hour(tmp_path):
+    keys = format_hours([-9, -4, -3, -2, 700])
+    root = write_iceberg(tmp_path, dict(zip(keys, [1, 50, 50, 20, 1], strict=True)))
+    path = root / "metadata" / (root / "metadata/version-hint.text").read_text()
+    metadata = json.loads(path.read_text())
+    tagged, *_, parent, current = metadata["snapshots"]
+    metadata["snapshots"] = [tagged | {"timestamp-ms": tagged["timestamp-ms"] - 8 * 3_600_000}, parent, current]
+    metadata["refs"]["audit"] = {"type": "tag", "snapshot-id": tagged["snapshot-id"]}
+    path.write_text(json.dumps(metadata))
+    assert find_complete_name(root) == f"key={keys[2]}"
+
+
+def test_catalog_root_finds_markers_and_waits_for_an_incomplete_partition(tmp_path, monkeypatch):
+    directory, root = write_iceberg(tmp_path, {9: 50}), "iceberg://test/ads.clicks"
+    monkeypatch.setattr(iceberg, "load_catalog", partial(load_catalog, uri=f"sqlite:///{tmp_path}/catalog.db"))
+    assert find_complete_name(root, "key=%N") is None
+    assert _find_absent_root(DataLocation(root)) is None
+    (directory / "data/key=9/_SUCCESS").touch()
+    assert find_complete_name(root, "key=%N") == "key=9"
 
 
 @pytest.mark.parametrize("write_table", [write_delta, write_iceberg])

@@ -81,6 +81,8 @@ class TableLog(ABC):
 
     version: str
     """A Delta version or an Iceberg snapshot id."""
+    directory: str = ""
+    """The table's location, if the log states one."""
     partition_keys: list[str]
     temporal_keys: tuple[str, ...]
     """The partition keys whose values are the texts of dates or times."""
@@ -98,8 +100,11 @@ class TableLog(ABC):
         """Yield the values of `keys` in the partitions that have files. A later batch has lower values of the first."""
 
     @abstractmethod
-    def list_original_paths(self, selection: PartitionSelection) -> set[str]:
-        """Identify the selected files and deletions as they were before any compaction that the log still has."""
+    def list_original_paths(self, selection: PartitionSelection) -> dict[str, float]:
+        """Identify the selected files and deletions as they were before any compaction that the log still has.
+
+        Each has its `LoggedFile.write_time`, or 0 if it adds no row.
+        """
 
     def select_files(self, name: str, can_match: PartitionFilter | None) -> tuple[PartitionSelection, list[LoggedFile]]:
         """Return the snapshot's files that have rows. `can_match` is ignored if it excludes them all."""

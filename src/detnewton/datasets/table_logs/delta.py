@@ -22,7 +22,7 @@ from detnewton.datasets.table_logs.base import (
     convert_decimal,
     resolve_logged_path,
 )
-from detnewton.datasets.table_logs.delta_actions import DeltaDirectory, load_state
+from detnewton.datasets.table_logs.delta_actions import DeltaDirectory, Replacements, load_state
 from detnewton.errors import InputError
 from detnewton.formats.splits import PartitionValue
 from detnewton.readers.column_mapping import MappedColumn, encode_column_mapping, map_elements
@@ -88,19 +88,22 @@ class DeltaLog(TableLog):
         rows = self._files.group_by([f"partition.{key}" for key in keys]).aggregate([]).to_pylist()
         yield {tuple(self._parse_value(key, row[f"partition.{key}"]) for key in keys) for row in rows}
 
-    def list_original_paths(self, selection: PartitionSelection) -> set[str]:
-        files = self._select_files(selection).to_pylist()
-        pending, original = {_identify_file(file["path"], file["deletion_vector"]) for file in files}, set[str]()
+    def list_original_paths(self, selection: PartitionSelection) -> dict[str, float]:
+        files, original = self._select_files(selection).to_pylist(), dict[str, float]()
+        pending = {
+            _identify_file(file["path"], file["deletion_vector"]): file["write_time_ms"] / 1000 for file in files
+        }
         for version in range(int(self.version), -1, -1):
             if not pending or (commit := self._load_replacements(version)) is None:
                 break
-            for name in pending & commit.keys():
-                pending.remove(name)
-                pending.update(commit[name])
-                original.update(() if commit[name] else [name])
+            for name in pending.keys() & commit.keys():
+                write_time, replaced_names = commit[name]
+                del pending[name]
+                pending.update(dict.fromkeys(replaced_names, write_time))
+                original.update({} if replaced_names else {name: write_time})
         return original | pending
 
-    def _load_replacements(self, version: int) -> dict[str, list[str]] | None:
+    def _load_replacements(self, version: int) -> Replacements | None:
         if version not in (replacements := self._state.replacements):
             replacements[version] = _read_replacements(self._log, version)
         return replacements[version]
@@ -188,18 +191,18 @@ def _identify_file(path: str, deletion_vector: dict[str, Any] | None) -> str:
     return " ".join([path, *(str(vector.get(key)) for key in ("storageType", "pathOrInlineDv", "offset") if vector)])
 
 
-def _read_replacements(log: DeltaDirectory, version: int) -> dict[str, list[str]] | None:
-    """Return each added file, with those of its partition that a compaction replaced. None if the commit expired."""
+def _read_replacements(log: DeltaDirectory, version: int) -> Replacements | None:
+    """Return None if the commit has expired."""
     if (actions := log.read_commit(version)) is None:
         return None
-    added: dict[str, list[str]] = {}
+    added: Replacements = {}
     removed: dict[frozenset[object], list[str]] = {}
     for action in actions:
         if file := action.add or action.remove:
             name = _identify_file(unquote(file.path), file.deletion_vector)
             replaced = removed.setdefault(frozenset((file.partition_values or {}).items()), [])
             if action.add:
-                added[name] = [] if file.data_change else replaced
+                added[name] = (file.modification_time or 0) / 1000, [] if file.data_change else replaced
             elif not file.data_change:
                 replaced.append(name)
     return added

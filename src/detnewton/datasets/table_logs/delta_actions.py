@@ -42,6 +42,8 @@ _OTHER_FIELDS = {
     "metaData": ["schemaString", "partitionColumns", "configuration"],
 }
 """Of the other actions in a checkpoint. The first is required."""
+Replacements = dict[str, tuple[float, list[str]]]
+"""A commit's added files, each with its write time and the files of its partition that a compaction replaced."""
 
 
 class FileAction(msgspec.Struct, rename="camel", gc=False):
@@ -96,7 +98,7 @@ class DeltaState(NamedTuple):
     """`path`, `size`, `write_time_ms`, `row_count`, `deletion_vector`, and `partition_values`, a map of texts."""
     protocol: ProtocolAction | None
     metadata: MetadataAction | None
-    replacements: dict[int, dict[str, list[str]] | None]
+    replacements: dict[int, Replacements | None]
     """A cache for the commits up to `version`, which the caller fills."""
 
 

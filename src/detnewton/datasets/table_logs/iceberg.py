@@ -1,11 +1,16 @@
 """Apache Iceberg tables, through `pyiceberg`."""
 
+import math
 import re
+import struct
+import zlib
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
+import pyarrow as pa
 from pyiceberg.catalog import load_catalog
 from pyiceberg.catalog.noop import NoopCatalog
 from pyiceberg.conversions import from_bytes
@@ -16,6 +21,8 @@ from pyiceberg.schema import index_by_id
 from pyiceberg.serializers import FromInputFile
 from pyiceberg.table import StaticTable, Table
 from pyiceberg.table.delete_file_index import DeleteFileIndex
+from pyiceberg.table.deletion_vector import deletion_vectors_from_puffin_file
+from pyiceberg.table.puffin import PuffinFile
 from pyiceberg.table.snapshots import Operation, Snapshot, ancestors_of
 from pyiceberg.transforms import BucketTransform, IdentityTransform, VoidTransform, YearTransform
 from pyiceberg.types import BinaryType, DecimalType, DoubleType, FixedType, FloatType, UUIDType
@@ -92,7 +99,7 @@ class IcebergLog(TableLog):
         if version and self._snapshot is None:
             raise InputError(f"snapshot id {version} of the Iceberg table has expired")
         self.version = str(self._snapshot.snapshot_id) if self._snapshot else ""
-        self._schema = table.schema()
+        self._schema, self.directory = table.schema(), table.location()
         specs = [*(spec for _, spec in sorted(table.specs().items())), table.spec()]
         self._latest_fields = {field.name: field for spec in specs for field in spec.fields}
         self._spec_fields = {
@@ -112,14 +119,19 @@ class IcebergLog(TableLog):
 
     def list_files(self, selection: PartitionSelection) -> list[LoggedFile]:
         entries, index, files = self._list_entries(self._snapshot, selection), DeleteFileIndex(), []
+        data_entries = [entry for entry in entries if entry.data_file.content == DataFileContent.DATA]
+        first_number = min((entry.sequence_number or 0 for entry in data_entries), default=math.inf)
         positions = {}
         for entry in entries:
-            if (file := entry.data_file).content == DataFileContent.EQUALITY_DELETES:
+            file = entry.data_file
+            # Equality deletes apply only to the files of earlier commits.
+            if file.content == DataFileContent.EQUALITY_DELETES and first_number < (entry.sequence_number or math.inf):
                 raise InputError(f"{file.file_path} has equality deletes, which are unsupported: compact its partition")
             if file.content == DataFileContent.POSITION_DELETES:
                 index.add_delete_file(entry, file.partition)
-                positions[file.file_path] = _read_deletes(self._table.io, file)
-        for entry in (entry for entry in entries if entry.data_file.content == DataFileContent.DATA):
+                if file.file_path not in positions:  # A Puffin file has an entry for each of its vectors.
+                    positions[file.file_path] = self._read_positions(file)
+        for entry in data_entries:
             values = self._get_partition(file := entry.data_file)
             if file.file_format != FileFormat.PARQUET:
                 raise InputError(f"{file.file_path} has the format {file.file_format.name}, expected Parquet")
@@ -129,11 +141,29 @@ class IcebergLog(TableLog):
             parts = [np.asarray(positions[item.file_path].get(file.file_path, ()), np.int64) for item in deletes]
             rows = np.unique(np.concatenate([np.empty(0, np.int64), *parts]))
             metadata = self._build_metadata(values, self._mapping, encode_deleted_rows(rows))
-            # A snapshot that has expired is older than the retained ones.
-            write_time = self._commit_times.get(entry.snapshot_id or 0) or min(self._commit_times.values())
-            row_count = file.record_count - len(rows)
+            row_count, write_time = file.record_count - len(rows), self._get_write_time(entry)
             files.append(LoggedFile(file.file_path, file.file_size_in_bytes, row_count, metadata, write_time))
         return files
+
+    def _read_positions(self, file: DataFile) -> dict[str, pa.ChunkedArray]:
+        """Return the deleted rows by data file. PyIceberg ignores a deletion vector's checksum."""
+        if file.file_format != FileFormat.PUFFIN:
+            return _read_deletes(self._table.io, file)
+        with self._table.io.new_input(file.file_path).open() as source:
+            puffin = PuffinFile(source.read())
+        for blob in puffin.footer.blobs:
+            payload = puffin.get_blob_payload(blob)
+            if payload != struct.pack(">I", len(body := payload[4:-4])) + body + struct.pack(">I", zlib.crc32(body)):
+                raise InputError(f"the deletion vector at offset {blob.offset} of {file.file_path} fails its checksum")
+        return {item.referenced_data_file: item.to_vector() for item in deletion_vectors_from_puffin_file(puffin)}
+
+    def _get_write_time(self, entry: ManifestEntry) -> float:
+        return self._commit_times.get(entry.snapshot_id or 0) or self._expired_time_bound
+
+    @cached_property
+    def _expired_time_bound(self) -> float:
+        """An expired snapshot precedes the current one's ancestors up to it. A tag can retain an even older one."""
+        return min(item.timestamp_ms for item in ancestors_of(self._snapshot, self._table.metadata)) / 1000
 
     def iterate_value_batches(self, keys: list[str]) -> Iterator[set[tuple[PartitionValue, ...]]]:
         """A manifest that spans several partitions is read only when the caller has reached its upper bound.
@@ -156,19 +186,22 @@ class IcebergLog(TableLog):
                 pending.update(tuple(map(item.get, keys)) for item in partitions if item.get(keys[0]) is not None)
         yield pending
 
-    def list_original_paths(self, selection: PartitionSelection) -> set[str]:
-        def list_paths(snapshot: Snapshot | None) -> dict[str, int | None]:
-            return {entry.data_file.file_path: entry.snapshot_id for entry in self._list_entries(snapshot, selection)}
+    def list_original_paths(self, selection: PartitionSelection) -> dict[str, float]:
+        def list_paths(snapshot: Snapshot | None) -> dict[str, ManifestEntry]:
+            return {entry.data_file.file_path: entry for entry in self._list_entries(snapshot, selection)}
 
         paths = list_paths(self._snapshot)
         for snapshot in ancestors_of(self._snapshot, self._table.metadata):
             is_compaction = snapshot.summary is not None and snapshot.summary.operation == Operation.REPLACE
-            is_relevant = is_compaction and snapshot.snapshot_id in paths.values()
+            is_relevant = is_compaction and any(item.snapshot_id == snapshot.snapshot_id for item in paths.values())
             if is_relevant and (parent := self._table.snapshot_by_id(snapshot.parent_snapshot_id or 0)):
                 before, after = list_paths(parent), list_paths(snapshot)
                 paths = {path: item for path, item in paths.items() if path in before or path not in after}
                 paths |= {path: item for path, item in before.items() if path not in after}
-        return set(paths)
+        return {
+            path: self._get_write_time(entry) if entry.data_file.content == DataFileContent.DATA else 0.0
+            for path, entry in paths.items()
+        }
 
     def _list_entries(self, snapshot: Snapshot | None, selection: PartitionSelection) -> list[ManifestEntry]:
         return [

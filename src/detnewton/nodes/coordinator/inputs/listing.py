@@ -6,6 +6,7 @@ import os
 import time
 from collections.abc import Iterable, Mapping
 from functools import partial
+from itertools import filterfalse
 
 from msgspec.structs import replace
 
@@ -25,6 +26,7 @@ from detnewton.control.state import (
     TrainingRequest,
 )
 from detnewton.datasets.listing import DataLocation
+from detnewton.datasets.table_logs.roots import is_metadata_uri
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.pattern_derivation import derive_pattern
@@ -280,7 +282,7 @@ class WindowLister:
 
 def _find_absent_root(location: DataLocation) -> str | None:
     """Return the path of a local root that is not a directory."""
-    for store, path in map(resolve_uri, location.list_roots()):
+    for store, path in map(resolve_uri, filterfalse(is_metadata_uri, location.list_roots())):
         if store.is_local and not os.path.isdir(path):
             return path
     return None

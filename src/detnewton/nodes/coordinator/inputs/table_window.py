@@ -11,7 +11,7 @@ from urllib.parse import quote, unquote
 from detnewton.datasets.listing import DataLocation, compute_change_digest, compute_site_digests
 from detnewton.datasets.partitions import create_partition_filter, parse_partition_values
 from detnewton.datasets.table_formats import list_if_readable
-from detnewton.datasets.table_logs.base import LoggedFile, TableLog, translate_log_errors
+from detnewton.datasets.table_logs.base import LoggedFile, TableLog, resolve_logged_path, translate_log_errors
 from detnewton.datasets.table_logs.roots import build_table_entries, is_metadata_uri
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
@@ -93,9 +93,8 @@ def select_recorded_name(log: TableLog, name: str, recorded_names: Iterable[str]
 
 def has_partition_marker(log: TableLog, location: DataLocation, name: str, marker: str) -> bool:
     """Search the directories with the partition's values, below the table's directory or Iceberg's `data`."""
-    if is_metadata_uri(root := str(location.root)):
-        return False
-    store, path = resolve_uri(root)
+    root = str(location.root)
+    store, path = resolve_logged_path(root, log.directory.rstrip("/")) if is_metadata_uri(root) else resolve_uri(root)
 
     def has_marker(directory: str, values: dict[str, object]) -> bool:
         if not values:
@@ -134,8 +133,13 @@ class PartitionCompletion:
         """A row that was written before its partition's time is misdated, and shows no progress of the stream."""
         if not (files := self._list_files(name)):
             return False
-        start_time = self._parse_start_time(name)
-        return any(file.write_time >= start_time for file in files) or self._is_ahead_of_clock
+        if not (start_time := self._parse_start_time(name)):
+            return True
+        if any(file.write_time >= start_time for file in files):
+            with translate_log_errors():  # A compaction gives misdated rows a later time.
+                if max(self._log.list_original_paths(self._log.parse_snapshot(name)).values()) >= start_time:
+                    return True
+        return self._is_ahead_of_clock
 
     @cached_property
     def _is_ahead_of_clock(self) -> bool:

@@ -1,0 +1,13 @@
+# A compaction of misdated rows completed the open hour
+
+**Found by** a model that wrote none of the code, testing table formats.
+
+**Symptom.** Two misdated rows were in the next partition. After `OPTIMIZE`, 3,000 of the open period's 10,000 rows were published with coverage 1.
+
+**Cause.** A file's write time stood for that of its rows, also if a compaction had written it.
+
+**Fix.** The check uses the times of the files that the compaction has replaced. Once the log has dropped those commits, only the compaction's time is left. A copy-on-write update also gives rows a new time.
+
+**Test.** `test_compaction_keeps_the_write_time_of_rows` in `tests/datasets/tables/test_windows.py`.
+
+**Cost.** The check reads the commits back to the later partition's first file (not measured).
