@@ -63,6 +63,23 @@ def test_new_rows_of_a_stratified_sample_are_not_in_sample(start_cluster, tmp_pa
     assert not run_retrain(client, "hour-1", publish=False, **settings).served_evaluation.is_in_sample
 
 
+@pytest.mark.parametrize("category_count", [4, 40])
+def test_numeric_features_after_many_categories_are_compared(start_cluster, tmp_path, category_count):
+    indices, path = np.arange(4000), tmp_path / "data/hour-1/part.parquet"
+    strata = {"country": indices % category_count, "label": 1 * (indices // 40 % 5 == 0)}
+    first, second = (
+        strata | {f"x{index}": generator.normal(0.3 * strata["label"]) for index in range(10)}
+        for generator in map(np.random.default_rng, range(2))
+    )
+    write_columns(path, first)
+    client = start_cluster(tmp_path / "data", "--workers=1", replica_count=1).client
+    publish_retrain(client, "hour-1", categorical=["country"])
+    for columns, expected in (second, False), ({name: values[25:] for name, values in first.items()}, True):
+        write_columns(path, columns)
+        status = run_retrain(client, "hour-1", publish=False, categorical=["country"])
+        assert status.served_evaluation.is_in_sample == expected
+
+
 @expect_known_issue("the strata's equal means lower the mean square of the differences")
 def test_new_rows_with_one_feature_beside_many_strata_are_not_in_sample(start_cluster, tmp_path):
     indices, path = np.arange(4000), tmp_path / "data/hour-1/part.parquet"

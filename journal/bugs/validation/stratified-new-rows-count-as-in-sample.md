@@ -11,5 +11,16 @@ All 6 numeric columns were new, but `is_in_sample` was true. No release had the 
 
 **Cost.** A corrected column makes the flag false again.
 
-**Limit.** The strata's equal means still lower the mean square of [the comparison](new-rows-count-as-in-sample.md). By its distribution, new rows with 2 random and 6 fixed features are in sample 15% of the time, and with 6 and 7 features 0.3%. That was not measured.
+**Still open.** The strata's equal means lower the mean square of [the comparison](new-rows-count-as-in-sample.md), also now that [numeric features come first](categories-hide-new-rows.md).
 `test_new_rows_with_one_feature_beside_many_strata_are_not_in_sample` is an expected failure.
+
+**Failed attempt.** Equal means were left out of the mean square. The table counts the snapshots of 4,000 rows in 40 strata that were in sample, of 20 new ones and of 20 with 2 to 40 corrected cells in one column.
+
+| Numeric features | New | Corrected | New, without equal means | Corrected, without equal means |
+|---|---|---|---|---|
+| 1 | 14 | 20 | 0 | 0 |
+| 2 | 7 | 20 | 0 | 0 |
+| 6 | 0 | 20 | 0 | 0 |
+
+That replaces one wrong flag by another, so it was removed. With one feature, a correction and a new sample can have exactly the same means, so no rule on the stored means separates them.
+That needs a sketch of the rows, which workers do not compute.

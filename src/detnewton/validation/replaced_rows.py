@@ -7,7 +7,7 @@ import math
 
 import numpy as np
 
-from detnewton.numerics.moments import ColumnMoments
+from detnewton.numerics.moments import ColumnMoments, find_two_valued_columns
 from detnewton.validation.baseline import TrainedSnapshot
 from detnewton.validation.named_table import NamedTable, build_named_table, select_fields
 from detnewton.validation.totals import Totals
@@ -20,10 +20,14 @@ _MEAN_SQUARE_QUANTILES = (1.6e-6, 10.8), (0.001, 6.9), (0.0081, 5.4), (0.023, 4.
 
 
 def summarize_means(moments: ColumnMoments, feature_names: list[str], effective_size: float) -> NamedTable:
-    """Return `TrainedSnapshot.means`: the means of some features, and their standard errors."""
+    """Return `TrainedSnapshot.means`: the means of some features, and their standard errors.
+
+    Two-valued features come last, because a stratified sample fixes their means, and one column can have many.
+    """
     errors = np.sqrt(moments.variances / effective_size)
     is_precise = _bound_rounding(moments.means) < _MAX_ROUNDING_SHARE * errors
-    return build_named_table(feature_names, [moments.means, errors], np.flatnonzero(is_precise)[:_MAX_COLUMN_COUNT])
+    order = np.argsort(find_two_valued_columns(moments), kind="stable")
+    return build_named_table(feature_names, [moments.means, errors], order[is_precise[order]][:_MAX_COLUMN_COUNT])
 
 
 def has_trained_rows(
