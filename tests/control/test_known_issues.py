@@ -1,4 +1,4 @@
-"""Open bugs of the control plane: retrains that make no progress, wrong clocks and sampling rates."""
+"""Open bugs of the control plane: retrains that make no progress and wrong clocks."""
 
 from contextlib import suppress
 
@@ -6,8 +6,6 @@ from msgspec.structs import replace
 
 from detnewton.control import commands
 from detnewton.control.errors import ApiError
-from detnewton.control.snapshots import find_rate_conflicts, select_backtest_rate
-from detnewton.errors import InputError
 from testing.known_issues import check_expectation, expect_known_issue
 from tests.control.schedule_world import ScheduleWorld
 from tests.control.world import ROUND, World
@@ -38,23 +36,3 @@ def test_majority_whose_clocks_are_behind_publishes_no_skipped_hour():
     with suppress(ApiError):
         world.publish_due_time(32)
     check_expectation(world.get_served_snapshot() == "hour-10", world.get_served_snapshot())
-
-
-@expect_known_issue("a window takes another model's rate for that of the files, whatever its where")
-def test_window_ignores_the_rate_of_a_model_that_samples_by_its_condition():
-    world = World(hours=range(4))
-    assert world.submit("hour-2", model="fast", negative_sampling_rate=0.25, where="label = 1 OR bucket = 0")
-    world.finish()
-    conflicts = find_rate_conflicts(world.state, world.build_request("hour-3"), {"hour-2": 2})
-    check_expectation(not conflicts, conflicts)
-
-
-@expect_known_issue("only windows use the rates of a deleted model of the same name")
-def test_backtest_of_a_recreated_model_takes_the_earlier_rate_or_is_refused():
-    world = World(hours=range(4))
-    assert world.submit("hour-2", model="a", negative_sampling_rate=0.25) and world.finish()
-    world.apply(commands.DeleteModel("a", revision=world.state.revision))
-    assert world.submit("hour-3", model="a") and world.finish()
-    with suppress(InputError):
-        rate = select_backtest_rate(world.state, world.build_request("hour-2", "a", False), None)
-        check_expectation(rate == 0.25, rate)

@@ -13,6 +13,8 @@ from detnewton.legacy.release_0_5 import upgrade_state
 from detnewton.validation.ledger import ValidationResult
 from tests.control.world import ROUND, World
 
+SAMPLING_CONDITION = "label = 1 OR bucket = 0"
+
 
 def submit_rate(world, model, hour, rate, **fields):
     retrain_id = world.submit(f"hour-{hour}", model=model, negative_sampling_rate=rate, **fields)
@@ -113,6 +115,85 @@ def test_superseded_request_with_a_weight_skips_its_snapshot():
     submit_rate(world, "default", 3, 0.1, weight="w")
     submit_rate(world, "default", 4, 0.1)
     assert world.finish() and list_skipped_hours(world) == [0, 1, 2, 3]
+
+
+def commit_round(world, retrain_id):
+    world.apply(commands.CommitRound(retrain_id, world.get_attempt(retrain_id).number, ROUND))
+
+
+@pytest.mark.parametrize("role", ["weight", "offset"])
+def test_cancelled_request_with_a_column_skips_no_snapshot(role):
+    world = publish_rates(("default", 1, 0.1))
+    commit_round(world, submit_rate(world, "default", 3, 0.1, **{role: "bid"}))
+    assert world.cancel() and list_skipped_hours(world) == []
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_superseded_weight_counts_after_a_cancelled_or_rejected_request(is_cancelled):
+    world = publish_rates(("default", 1, 0.1))
+    commit_round(world, submit_rate(world, "default", 3, 0.1))
+    assert world.cancel() if is_cancelled else world.finish(RetrainState.REJECTED)
+    submit_rate(world, "default", 3, 0.1, weight="w")
+    submit_rate(world, "default", 4, 0.1)
+    assert world.finish() and list_skipped_hours(world) == [2, 3]
+
+
+def list_skipped_names(world, absent_columns):
+    """The window is that of hour-5, and each older snapshot lacks `absent_columns`."""
+    world.fail_over()
+    request = world.build_request("hour-5", negative_sampling_rate=0.1)
+    times = {f"hour-{hour}": hour for hour in range(5)}
+    return sorted(find_rate_conflicts(world.state, request, times, dict.fromkeys(times, frozenset(absent_columns))))
+
+
+@pytest.mark.parametrize(
+    ("statements", "expected"),
+    [
+        ([{"weight": "absent"}], []),
+        ([{"weight": "w", "offset": "absent"}], ["hour-2", "hour-3"]),
+        ([{"weight": "absent"}, {"weight": "w"}], ["hour-2", "hour-3"]),
+        ([{"weight": "w"}, {"weight": "absent"}], ["hour-2", "hour-3"]),
+        ([{}, {"weight": "w"}], ["hour-2", "hour-3"]),
+    ],
+)
+def test_superseded_column_counts_unless_the_files_lack_it(statements, expected):
+    world = publish_rates(("default", 1, 0.1))
+    for settings in statements:
+        submit_rate(world, "default", 3, 0.1, **settings)
+    submit_rate(world, "default", 4, 0.1)
+    assert world.finish() and list_skipped_names(world, ["absent"]) == expected
+
+
+def test_absent_superseded_column_hides_no_published_weight():
+    world = publish_rates(("default", 1, 0.1), weight="w")
+    submit_rate(world, "default", 2, 0.1, weight="absent")
+    submit_rate(world, "default", 4, 0.1)
+    assert world.finish() and list_skipped_names(world, ["absent", "w"]) == [f"hour-{hour}" for hour in range(4)]
+
+
+def test_publication_replaces_the_superseded_columns():
+    world = publish_rates()
+    submit_rate(world, "default", 3, 0.1, weight="w")
+    submit_rate(world, "default", 4, 0.1)
+    assert world.cancel() and submit_rate(world, "default", 3, 0.1)
+    assert world.finish() and list_skipped_hours(world) == []
+
+
+def test_superseded_columns_do_not_outlast_their_cycle():
+    world = World(hours=(10, 11, 12))
+
+    def submit_hour(hour, **settings):
+        submit_rate(world, "default", hour % 24, 0.1, pattern="hour-%H", time=3600 * hour, **settings)
+
+    submit_hour(10)
+    assert world.finish() and world.write_files("hour-10")
+    submit_hour(34, weight="w")
+    submit_hour(35)
+    assert world.finish() and world.write_files("hour-10") and world.write_files("hour-11")
+    submit_hour(58)
+    submit_hour(59)
+    request = world.build_request("hour-12", pattern="hour-%H", time=3600 * 60, negative_sampling_rate=0.1)
+    assert world.finish() and find_rate_conflicts(world.state, request, {"hour-10": 3600 * 58}) == {}
 
 
 def test_rejected_rewrite_keeps_the_published_weight():
@@ -274,3 +355,105 @@ def test_backtest_is_refused_if_another_model_contradicts_the_neighbours():
     world = publish_rates(("default", 1, 1.0), ("ranking", 2, 0.25), ("default", 3, 1.0))
     with pytest.raises(InputError, match=r"may be any of \[0.25, 1.0\]"):
         select_backtest_rate(world.state, world.build_request("hour-2", "default", False), None)
+
+
+def select_backtest_rates(world, hours, model="default"):
+    """None stands for a refusal."""
+    world.fail_over()
+    rates = dict.fromkeys(hours)
+    for hour in hours:
+        with contextlib.suppress(InputError):
+            rates[hour] = select_backtest_rate(world.state, world.build_request(f"hour-{hour}", model, False), None)
+    return list(rates.values())
+
+
+@pytest.mark.parametrize(
+    ("rate", "settings", "expected"),
+    [
+        (1.0, {"weight": "w"}, 0.25),
+        (1.0, {"offset": "log_rate"}, 0.25),
+        (0.5, {"label": "converted", "allows_label_change": True}, 0.25),
+        (0.25, {}, 0.25),
+        (1.0, {}, None),
+        (0.5, {"weight": "w"}, None),
+    ],
+)
+def test_backtest_compares_the_columns_of_a_statement_with_another_condition(rate, settings, expected):
+    world = publish_rates(("default", 1, 0.25))
+    assert submit_rate(world, "default", 2, rate, where="country = 'US'", **settings)
+    assert world.finish(RetrainState.REJECTED) and submit_rate(world, "default", 3, 0.25) and world.finish()
+    assert select_backtest_rates(world, [1, 2, 3]) == [0.25, expected, 0.25]
+
+
+def test_resubmission_passes_the_condition_of_a_rate_to_the_skipped_snapshots():
+    world = publish_rates(("default", 1, 1.0))
+    assert submit_rate(world, "default", 4, 0.25, weight="w", where=SAMPLING_CONDITION) and world.finish()
+    verdicts = {"hour-3": ValidationResult("key", "cause")}
+    retrain_id = submit_rate(world, "default", 4, 0.25, where=SAMPLING_CONDITION)
+    world.apply(commands.SkipSnapshots(retrain_id, 1, verdicts, False, None, world.list_files("hour-4")))
+    assert world.finish()
+    assert select_backtest_rate(world.state, world.build_request("hour-3", publish=False, weight="w"), None) == 1
+
+
+@pytest.mark.parametrize(
+    ("rate", "settings", "expected"),
+    [
+        (0.25, {}, [None, None, None, 1]),
+        (0.25, {"where": "country = 'US'"}, [None, None, None, 1]),
+        (1.0, {}, [1, 1, 1, 1]),
+        (0.25, {"where": SAMPLING_CONDITION}, [1, 1, 1, 1]),
+        (0.25, {"label": "converted"}, [1, 1, 1, 1]),
+    ],
+)
+def test_backtest_of_a_recreated_model_is_refused_if_the_deleted_one_had_another_rate(rate, settings, expected):
+    world = publish_rates(("a", 0, rate), ("a", 2, rate), **settings)
+    world.apply(commands.DeleteModel("a", revision=world.state.revision))
+    assert submit_rate(world, "a", 3, 1.0) and world.finish()
+    assert select_backtest_rates(world, range(4), "a") == expected
+    assert select_backtest_rates(world, range(4), "b") == [1, 1, 1, 1]
+
+
+@pytest.mark.parametrize(("hour", "is_refused"), [(10, True), (34, False)])
+def test_backtest_compares_the_rate_of_a_deleted_model_only_in_its_cycle(hour, is_refused):
+    world = World(hours=[10])
+    assert submit_rate(world, "a", 10, 0.25, pattern="hour-%H", time=3600 * 10) and world.finish()
+    world.apply(commands.DeleteModel("a", revision=world.state.revision))
+    request = world.build_request("hour-10", "a", False, pattern="hour-%H", time=3600 * hour)
+    with pytest.raises(InputError, match="may be any of") if is_refused else contextlib.nullcontext():
+        assert select_backtest_rate(world.state, request, None) == 1
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("is_promoted", [False, True])
+@pytest.mark.parametrize(
+    ("condition", "is_skipped"),
+    [
+        (SAMPLING_CONDITION, False),
+        ("NOT (LABEL = 0 AND bucket > 0)", False),
+        ("country = 'US' AND (label > 0 OR bucket IN (0, 1))", False),
+        ("label IN (1) OR bucket = 0", False),
+        ("country = 'US'", True),
+        ("label IS NOT NULL", True),
+        ("label >= 0 AND country = 'US'", True),
+        ("label IN (0, 1)", True),
+        ("label <= impressions", True),
+        ("label != 'unknown'", True),
+    ],
+)
+def test_window_ignores_the_rate_of_a_model_that_samples_by_its_condition(
+    condition, is_skipped, is_promoted, is_deleted
+):
+    world = publish_rates(("fast", 2, 0.25), where=condition, publish=not is_promoted)
+    assert not is_promoted or world.republish(-1)
+    if is_deleted:
+        world.apply(commands.DeleteModel("fast", revision=world.state.revision))
+    world.fail_over()
+    model = "fast" if is_deleted else "default"
+    assert bool(find_rate_conflicts(world.state, world.build_request("hour-3", model), {"hour-2": 2})) == is_skipped
+    request = world.build_request("hour-3", model, where=condition, negative_sampling_rate=0.5)
+    assert list(find_rate_conflicts(world.state, request, {"hour-2": 2})) == ["hour-2"]
+
+
+def test_rate_that_changes_under_one_sampling_condition_counts_for_other_models():
+    world = publish_rates(("fast", 1, 0.05), ("fast", 2, 0.25), where=SAMPLING_CONDITION)
+    assert "hour-1" in find_rate_conflicts(world.state, world.build_request("hour-3"), {"hour-1": 1, "hour-2": 2})

@@ -8,9 +8,6 @@ Found by a model that wrote none of the code, testing the recorded rates in back
 
 **Fix.** Each record has a digest of its condition. While none has, as after the upgrade, the version in service decides.
 
-**Limit.** A backtest does not use the rates of a deleted model of the same name.
-`test_backtest_of_a_recreated_model_takes_the_earlier_rate_or_is_refused` in `tests/control/test_known_issues.py` is an expected failure.
-
 **Test.** `test_backtest_keeps_the_other_rates_beside_a_statement_with_another_condition` and the following test in `tests/control/test_sampling_rates.py`.
 
 **Cost.** One optional field in a snapshot's record.

@@ -6,7 +6,7 @@ Found by a model that wrote none of the code, testing [the fix for resubmissions
 
 **Cause.** [The earlier fix](rejected-offset-discards-window.md) protected only an existing record, so the rejected attempt wrote the first one.
 
-**Fix.** A record says whether only a rejected or failed attempt has stated its weight and offset. They then do not count.
+**Fix.** A record says whether a model was published with its weight and offset. Those of a rejected or failed attempt do not count.
 
 **Test.** `test_rejected_first_request_with_an_offset_skips_no_snapshot` in `tests/control/test_sampling_rates.py`.
 

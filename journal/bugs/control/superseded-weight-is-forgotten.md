@@ -6,7 +6,7 @@ Found by a model that wrote none of the code, testing [the fix for rejected offs
 
 **Cause.** Every unpublished statement counted as a possible mistake.
 
-**Fix.** Only that of a rejected or failed attempt does.
+**Fix.** Only that of a rejected, failed or [cancelled](cancelled-column-discards-window.md) attempt does, or one whose [column is absent](absent-superseded-column-discards-window.md).
 
 **Test.** `test_superseded_request_with_a_weight_skips_its_snapshot` in `tests/control/test_sampling_rates.py`.
 

@@ -43,7 +43,7 @@ def _retain_samplings(draft: StateDraft, model_name: str, deletion_revisions: Ma
     """Those of the last `MAX_MODEL_COUNT` deleted models are kept."""
     model, retained = draft.state.get_model(model_name), draft.state.deleted_samplings
     stated = {
-        name: SnapshotRecord(time=record.time, sampling=record.sampling)
+        name: SnapshotRecord(time=record.time, **record.get_sampling_fields())
         for name, record in model.snapshots.items()
         if record.sampling
     }

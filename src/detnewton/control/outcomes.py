@@ -6,7 +6,7 @@ from detnewton.control.draft import StateDraft
 from detnewton.control.order import parse_snapshot
 from detnewton.control.recurring_names import release_files
 from detnewton.control.registrations import release_untrained_files
-from detnewton.control.snapshots import compute_condition_key, list_omitted_columns
+from detnewton.control.snapshots import build_condition_fields, list_omitted_columns
 from detnewton.control.state import Attempt, Interruption, Origin, Retrain, Sampling, SnapshotRecord, TrainingRequest
 from detnewton.formats.reports import GateMeasure, Outcome, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
@@ -138,7 +138,7 @@ def _record_sampling(draft: StateDraft, retrain: Retrain) -> None:
     """
     request, attempt = retrain.request, retrain.attempt
     record = draft.state.get_model(request.model).snapshots.get(request.snapshot.name)
-    is_stated = bool(attempt.rounds) or attempt.interruption is Interruption.SUPERSEDED
+    is_stated = has_statement = bool(attempt.rounds) or attempt.interruption is Interruption.SUPERSEDED
     if record and record.sampling:
         has_same_files = attempt.files is not None and attempt.files.snapshot_key == record.sampling_key
         has_same_rate = has_same_files and record.sampling.rate == request.settings.negative_sampling_rate
@@ -147,26 +147,38 @@ def _record_sampling(draft: StateDraft, retrain: Retrain) -> None:
         # Later windows must skip these too, and only the record that is replaced here has shown that.
         for name in attempt.verdicts:
             if not draft.state.get_model(request.model).snapshots.get(name, SnapshotRecord()).sampling:
-                draft.update_snapshot(request.model, name, sampling=record.sampling)
+                draft.update_snapshot(request.model, name, **record.get_sampling_fields())
     if is_stated:
         record_attempt_sampling(draft, request, attempt)
+    if attempt.interruption not in (None, Interruption.CANCELLED) and has_statement:
+        _record_interrupted_columns(draft, request)
+
+
+def _record_interrupted_columns(draft: StateDraft, request: TrainingRequest) -> None:
+    """Nothing has confirmed or withdrawn them, so none replaces those of another interrupted attempt."""
+    record = draft.state.get_model(request.model).snapshots[request.snapshot.name]
+    columns = Sampling.from_settings(request.settings).columns
+    if record.interrupted_columns is not None and columns not in record.interrupted_columns:
+        interrupted_columns = *record.interrupted_columns, columns
+        draft.update_snapshot(request.model, request.snapshot.name, interrupted_columns=interrupted_columns)
 
 
 def record_attempt_sampling(draft: StateDraft, request: TrainingRequest, attempt: Attempt) -> None:
     sampling = Sampling.from_settings(request.settings)
     record = draft.state.get_model(request.model).snapshots.get(request.snapshot.name, SnapshotRecord())
-    has_accepted_columns = (
-        record.sampling is not None and record.sampling.columns == sampling.columns and not record.is_sampling_rejected
-    )
-    is_rejected = attempt.state is not RetrainState.PUBLISHED and not attempt.interruption
+    has_published_columns = (
+        record.sampling is not None and record.sampling.columns == sampling.columns
+    ) and not record.is_sampling_unpublished
+    is_unpublished = attempt.state is not RetrainState.PUBLISHED and not has_published_columns
+    interrupted_columns = (record.interrupted_columns or ()) if record.sampling else ()
     draft.update_snapshot(
         request.model,
         request.snapshot.name,
         sampling=sampling,
         sampling_key=attempt.files.snapshot_key if attempt.files else "",
         sampling_version=attempt.rounds[-1].version if attempt.rounds else 0,
-        sampling_condition=compute_condition_key(request.settings),
-        is_sampling_rejected=is_rejected and not has_accepted_columns,
+        interrupted_columns=interrupted_columns if is_unpublished else None,
+        **build_condition_fields(request.settings),
     )
 
 

@@ -1,7 +1,10 @@
 """What the recorded verdicts and sampling rates say about the older snapshots of a window."""
 
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
+from contextlib import suppress
+from typing import Any
 
 from detnewton.control.state import ClusterState, ModelRecord, Sampling, SnapshotRecord, TrainingRequest
 from detnewton.errors import InputError
@@ -11,6 +14,8 @@ from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
 from detnewton.formats.snapshot_pattern import is_wrapping, matches_pattern, parse_logical_time
 from detnewton.model import Model
 from detnewton.model.cell_text import fold_name
+from detnewton.row_filter.tree import CellPredicate, iterate_predicates
+from detnewton.row_filter.values import evaluate_cell
 from detnewton.validation.ledger import ValidationResult, has_content_key
 
 
@@ -37,13 +42,23 @@ def find_failures(
     return {name: verdict for name, verdict in verdicts.items() if verdict and verdict.is_failure}
 
 
-def find_rate_conflicts(state: ClusterState, request: TrainingRequest, times: Mapping[str, int]) -> dict[str, str]:
+def find_rate_conflicts(
+    state: ClusterState,
+    request: TrainingRequest,
+    times: Mapping[str, int],
+    absent_columns: Mapping[str, frozenset[str]] = {},
+) -> dict[str, str]:
     """Return the cause for each older snapshot in `times` that may be sampled at another rate.
 
     The files do not reveal their rate. One for which none was stated may have that of either neighbour.
+    `absent_columns` has, by snapshot, the `list_unconfirmed_columns` that its files are known to lack.
     """
     rate, rates = request.settings.negative_sampling_rate, _collect_rates(state, request)
-    causes = _find_omitted_corrections(state, request, times)
+    causes, groups = dict[str, str](), defaultdict[frozenset[str], dict[str, int]](dict)
+    for name, time in times.items():
+        groups[absent_columns.get(name, frozenset())][name] = time
+    for columns, group in groups.items():
+        causes |= _find_omitted_corrections(state, request, group, columns)
     if set(rates.values()) == {rate}:
         return causes
     for name, neighbors in _find_neighbors(state, request, rates, times).items():
@@ -58,23 +73,52 @@ def compute_condition_key(settings: TrainingSettings) -> str:
     return compute_digest(settings.where.encode())[:16] if settings.where else ""
 
 
+def build_condition_fields(settings: TrainingSettings) -> dict[str, Any]:
+    """Return the fields of `SnapshotRecord` that describe `where`."""
+    is_sampled = False
+    with suppress(InputError, ValueError):  # The condition, or its comparison with a label, is invalid.
+        is_sampled = any(
+            isinstance(item, CellPredicate)
+            and fold_name(item.column) == fold_name(settings.label)
+            and evaluate_cell(item, 0) != evaluate_cell(item, 1)
+            for item in (iterate_predicates(settings.row_filter) if settings.row_filter else ())
+        )
+    return {"sampling_condition": compute_condition_key(settings), "is_sampled_by_condition": is_sampled}
+
+
 def list_omitted_columns(record: SnapshotRecord, settings: TrainingSettings) -> list[str]:
-    """Return the weight and the offset that were stated for a snapshot, unless `settings` have the same."""
-    if record.sampling is None or record.is_sampling_rejected:
-        return []
-    pairs = zip(record.sampling.columns[1:], Sampling.from_settings(settings).columns[1:], strict=True)
-    return [column for column, own in pairs if column and fold_name(column) != fold_name(own or "")]
+    """Return each weight and offset that counts for a snapshot, unless `settings` have the same."""
+    own_columns = Sampling.from_settings(settings).columns[1:]
+    pairs = (pair for columns in _list_stated_columns(record) for pair in zip(columns[1:], own_columns, strict=True))
+    return list(dict.fromkeys(column for column, own in pairs if column and fold_name(column) != fold_name(own or "")))
+
+
+def _list_stated_columns(record: SnapshotRecord) -> tuple[tuple[str | None, ...], ...]:
+    """Those of a rejected, failed or cancelled attempt do not count."""
+    if record.sampling is None:
+        return ()
+    return (record.sampling.columns,) if record.interrupted_columns is None else record.interrupted_columns
+
+
+def list_unconfirmed_columns(state: ClusterState, request: TrainingRequest) -> set[str]:
+    """Return the weights and offsets of interrupted attempts that `request` omits. The files may not have them."""
+    records = (item for item in state.get_model(request.model).snapshots.values() if item.is_sampling_unpublished)
+    return {column for record in records for column in list_omitted_columns(record, request.settings)}
 
 
 def _find_omitted_corrections(
-    state: ClusterState, request: TrainingRequest, times: Mapping[str, int]
+    state: ClusterState, request: TrainingRequest, times: Mapping[str, int], absent_columns: frozenset[str]
 ) -> dict[str, str]:
-    """A weight or an offset with which the model has trained on a snapshot may have corrected for its sampling."""
-    omitted_columns = {
-        name: list_omitted_columns(record, request.settings)
-        for name, record in state.get_model(request.model).snapshots.items()
-        if record.sampling and not record.is_sampling_rejected
-    }
+    """A weight or an offset with which the model has trained on a snapshot may have corrected for its sampling.
+
+    An interrupted attempt says nothing about the snapshots in `times` if it has named only `absent_columns`.
+    """
+    omitted_columns = {}
+    for name, record in state.get_model(request.model).snapshots.items():
+        columns = list_omitted_columns(record, request.settings)
+        possible = [item for item in columns if not (record.is_sampling_unpublished and item in absent_columns)]
+        if possible or (not columns and _list_stated_columns(record)):
+            omitted_columns[name] = possible
     omitted_columns.setdefault(request.snapshot.name, [])
     if not any(omitted_columns.values()):
         return {}
@@ -155,13 +199,25 @@ def _get_samplings(records: Mapping[str, SnapshotRecord]) -> dict[str, Sampling]
     return {name: record.sampling for name, record in records.items() if record.sampling}
 
 
+def _select_file_samplings(records: Mapping[str, SnapshotRecord], request: TrainingRequest) -> dict[str, Sampling]:
+    """Omit the rates that another `where` has caused. One that changes under the same `where` describes the files."""
+    rates, own_condition = defaultdict[str, set[float]](set), compute_condition_key(request.settings)
+    for record in records.values():
+        if record.sampling and record.is_sampled_by_condition and record.sampling_condition != own_condition:
+            rates[record.sampling_condition].add(record.sampling.rate)
+    omitted_conditions = {condition for condition, values in rates.items() if len(values) == 1 and values != {1}}
+    return _get_samplings(
+        {name: record for name, record in records.items() if record.sampling_condition not in omitted_conditions}
+    )
+
+
 def _iterate_other_samplings(
     state: ClusterState, request: TrainingRequest
 ) -> Iterator[tuple[str, dict[str, Sampling]]]:
     """Yield the statements of the other models, and then of a deleted one of the same name, by precedence."""
     for model_name in sorted(state.models.keys() - {request.model}, key=lambda name: (name != DEFAULT_MODEL, name)):
-        yield model_name, _get_samplings(state.models[model_name].snapshots)
-    samplings = _get_samplings(state.deleted_samplings.get(request.model, {}))
+        yield model_name, _select_file_samplings(state.models[model_name].snapshots, request)
+    samplings = _select_file_samplings(state.deleted_samplings.get(request.model, {}), request)
     yield request.model, {name: item for name, item in samplings.items() if not _is_recurring(request, name)}
 
 
@@ -182,17 +238,22 @@ def select_backtest_rate(state: ClusterState, request: TrainingRequest, baseline
         return rate
     if name in rates:
         return rates[name]
-    possible_rates = {rate}
-    if (time := _find_series_time(state, request, name)) is not None:
-        neighbors = _find_neighbors(state, request, rates, {name: time})[name]
-        is_newest = all((_find_series_time(state, request, other) or 0) < time for other in neighbors)
-        possible_rates = {rates[other] for other in neighbors} | ({rate} if is_newest else set())
+    possible_rates = _list_possible_rates(state, request, rates)
+    if deleted_rates := _find_deleted_rates(state, request):  # It may have been deleted because of a wrong rate.
+        possible_rates |= _list_possible_rates(state, request, deleted_rates | rates)
     for model_name in state.models:  # Another model's statement may be a mistake, so it can only refute a rate.
         other_rate = _find_recorded_rates(state, request, model_name).get(name)
         if other_rate and (other_rate != 1 or model_name == DEFAULT_MODEL):
             possible_rates.add(other_rate)
     record = state.get_model(request.model).snapshots.get(name, SnapshotRecord())
-    if rates and record.sampling and record.sampling_condition and record.time == request.snapshot.time:
+    is_current = not _is_recurring(request, name) or record.time == request.snapshot.time
+    if (
+        rates
+        and is_current
+        and record.sampling_condition
+        and record.sampling
+        and _is_relevant(record.sampling, request)
+    ):
         possible_rates.add(record.sampling.rate)  # It may describe the files, or the other `where`.
     if len(possible_rates) > 1:
         raise InputError(
@@ -200,6 +261,34 @@ def select_backtest_rate(state: ClusterState, request: TrainingRequest, baseline
             f"{sorted(possible_rates)}: give negative_sampling_rate with a range of snapshots that have the same rate"
         )
     return possible_rates.pop()
+
+
+def _list_possible_rates(state: ClusterState, request: TrainingRequest, rates: Mapping[str, float]) -> set[float]:
+    """Return the snapshot's entry of `rates`, or else its neighbours'. After the newest, the configured one follows."""
+    name, rate = request.snapshot.name, request.settings.negative_sampling_rate
+    if name in rates or (time := _find_series_time(state, request, name)) is None:
+        return {rates.get(name, rate)}
+    neighbors = _find_neighbors(state, request, rates, {name: time})[name]
+    is_newest = all((_find_series_time(state, request, other) or 0) < time for other in neighbors)
+    return {rates[other] for other in neighbors} | ({rate} if is_newest else set())
+
+
+def _is_relevant(sampling: Sampling, request: TrainingRequest) -> bool:
+    """A rate refers to one label. With another weight or offset, 1 may mean that this corrects for the sampling."""
+    columns = Sampling.from_settings(request.settings).columns
+    return sampling.columns == columns or (sampling.columns[0] == columns[0] and sampling.rate != 1)
+
+
+def _find_deleted_rates(state: ClusterState, request: TrainingRequest) -> dict[str, float]:
+    """Return the statements of a deleted model of the same name, except for the names that have recurred since."""
+    records = state.deleted_samplings.get(request.model, {})
+    times = {name: record.time.value for name, record in records.items() if record.time}
+    return {
+        name: sampling.rate
+        for name, sampling in _select_file_samplings(records, request).items()
+        if _is_relevant(sampling, request)
+        if not _is_recurring(request, name) or times.get(name) == _find_series_time(state, request, name)
+    }
 
 
 def _find_recorded_rates(state: ClusterState, request: TrainingRequest, model_name: str) -> dict[str, float]:

@@ -4,6 +4,7 @@ A *revision* is a value of `ClusterState.revision`. Clients send one to show whi
 """
 
 import enum
+from typing import Any
 
 import msgspec
 
@@ -266,9 +267,21 @@ class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     """The `FileSet.snapshot_key` for which `sampling` was stated, and the last round on those files, or else 0."""
     sampling_condition: str = ""
     """`compute_condition_key` of the request that stated `sampling`. Release 0.5.0 omits it."""
-    is_sampling_rejected: bool = False
-    """Only an attempt that was rejected or failed has stated its weight and offset, so they may be a mistake."""
+    is_sampled_by_condition: bool = False
+    """That `where` treats clicks and non-clicks differently, so the rate is not that of the files."""
+    interrupted_columns: tuple[tuple[str | None, ...], ...] | None = None
+    """None if a model was published with the weight and offset of `sampling`. Otherwise those may be a mistake,
+    and these count instead: the `Sampling.columns` of each interrupted attempt that was not cancelled."""
     verdict: ValidationResult | None = None
+
+    @property
+    def is_sampling_unpublished(self) -> bool:
+        return self.interrupted_columns is not None
+
+    def get_sampling_fields(self) -> dict[str, Any]:
+        """Return the fields that describe the sampling, without those that identify the files."""
+        names = "sampling", "sampling_condition", "is_sampled_by_condition", "interrupted_columns"
+        return {name: getattr(self, name) for name in names}
 
 
 class Publication(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -386,7 +399,7 @@ class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     has_all_labels: bool = False
     """`reserved_labels` has those of release 0.5.0's retrains. A leader of that release drops this field."""
     deleted_samplings: dict[str, dict[str, SnapshotRecord]] = {}
-    """By deleted model and snapshot name, with only `time` and `sampling`. These describe the files, not the model."""
+    """By deleted model and snapshot name, with only `time` and the sampling fields, which describe the files."""
     retrains: dict[str, Retrain] = {}
     discarded_attempt_number: int = 0
     """The highest `Attempt.number` of the retrains that were deleted or have expired."""

@@ -23,7 +23,7 @@ from detnewton.control.commands import FailAttempt, RecordContent, RegisterShard
 from detnewton.control.labels import report_omitted_columns
 from detnewton.control.planning import MAX_RUNNING_COUNT, Activity, Observations, plan_commands
 from detnewton.control.registrations import build_context, find_registrations
-from detnewton.control.snapshots import find_failures, find_rate_conflicts
+from detnewton.control.snapshots import find_failures
 from detnewton.control.state import Origin, Retrain, SnapshotId
 from detnewton.errors import DetnewtonError, InputError, MissingClassError
 from detnewton.formats.reports import Outcome, Progress, RetrainState
@@ -35,6 +35,7 @@ from detnewton.nodes.coordinator.retrains.admission import MemoryAdmission, Memo
 from detnewton.nodes.coordinator.retrains.driver import MachineDriver
 from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
 from detnewton.nodes.coordinator.retrains.gate_inputs import read_review_context
+from detnewton.nodes.coordinator.retrains.sampling_conflicts import find_sampling_conflicts
 from detnewton.storage.log.entry import Channel
 from detnewton.training.retrain.commit import CommitDraft
 from detnewton.training.retrain.instructions import CloseRound, Commit, Finish
@@ -222,10 +223,9 @@ class RetrainRunner:
             )
             if window is None or files.listing is None:
                 return
-            if not term.config.snapshots.independent_windows:
-                times = {item.snapshot: files.listing.logical_times[item.snapshot] for item in window.catalogs[1:]}
-                if causes := find_rate_conflicts(term.state, request, times):
-                    raise UnfitSnapshotsError(_build_verdicts(files.listing, causes))
+            is_independent = term.config.snapshots.independent_windows
+            if not is_independent and (causes := await find_sampling_conflicts(term.state, request, files.listing)):
+                raise UnfitSnapshotsError(_build_verdicts(files.listing, causes))
             table_digests, vector_digests = [], []
             with suppress(DetnewtonError, msgspec.DecodeError):
                 checkpoint = decode_stored(resume.checkpoint or b"", Checkpoint)
