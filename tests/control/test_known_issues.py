@@ -1,4 +1,4 @@
-"""Open bugs of the control plane: retrains that make no progress and wrong clocks."""
+"""Open bugs of the control plane: retrains that make no progress, wrong clocks and sampling rates."""
 
 from contextlib import suppress
 
@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from detnewton.control import commands
 from detnewton.control.errors import ApiError
+from detnewton.control.snapshots import find_rate_conflicts
 from testing.known_issues import check_expectation, expect_known_issue
 from tests.control.schedule_world import ScheduleWorld
 from tests.control.world import ROUND, World
@@ -36,3 +37,12 @@ def test_majority_whose_clocks_are_behind_publishes_no_skipped_hour():
     with suppress(ApiError):
         world.publish_due_time(32)
     check_expectation(world.get_served_snapshot() == "hour-10", world.get_served_snapshot())
+
+
+@expect_known_issue("a condition that does not name the label may be harmless, and its rate that of the files")
+def test_window_ignores_the_rate_of_a_model_that_samples_through_another_column():
+    world = World(hours=range(4))
+    assert world.submit("hour-2", model="fast", negative_sampling_rate=0.25, where="clicks > 0 OR bucket = 0")
+    assert world.finish()
+    conflicts = find_rate_conflicts(world.state, world.build_request("hour-3"), {"hour-2": 2})
+    check_expectation(not conflicts, conflicts)

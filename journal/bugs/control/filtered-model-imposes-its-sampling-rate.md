@@ -1,4 +1,4 @@
-# A model that sampled by `where` imposed its rate on other models
+# A model that sampled by `where` imposed its rate on other models (partly open)
 
 **Found by** a model that wrote none of the code, testing the fixes for [backtests](backtest-ignores-recorded-sampling-rates.md) and [deletions](deletion-forgets-sampling-rates.md).
 
@@ -13,7 +13,9 @@ If it changes under one condition, it still counts, because the files' rate has 
 
 **Rejected option.** Ignoring every other `where` would also drop the rate of sampled files that was stated with `country = 'US'`, and mix rates in a window.
 
-**Limit.** A condition that samples through another column, such as `clicks > 0 OR bucket = 0`, or that release 0.5.0 has recorded, still shortens the others' windows.
+**Still open.** A condition that samples through another column, such as `clicks > 0 OR bucket = 0`, or that release 0.5.0 has recorded, still shortens the others' windows.
+The control state does not show whether that column is related to the label.
+`test_window_ignores_the_rate_of_a_model_that_samples_through_another_column` in `tests/control/test_known_issues.py` is an expected failure.
 
 **Tests.** `test_backtest_ignores_the_rate_of_a_model_with_another_condition` and `test_window_ignores_the_rate_of_a_model_that_samples_by_its_condition` in `tests/control/test_sampling_rates.py`,
 and `test_window_keeps_an_hour_that_another_model_has_sampled_by_its_condition` in `tests/cli/test_backtest_rates.py`.
