@@ -5,6 +5,7 @@ import json
 import numpy as np
 import pytest
 import xxhash
+from deltalake import DeltaTable
 from scipy.special import expit
 
 from detnewton import Model
@@ -17,6 +18,7 @@ from testing.metrics import compute_expected_metrics
 from testing.models import build_model
 from testing.reference import Dataset, compute_gap, read_dataset, solve_reference
 from testing.shards import build_columns, write_columns, write_shards
+from testing.tables import append_hours
 
 FEATURE_NAMES = [f"x{index}" for index in range(60)]
 
@@ -136,6 +138,20 @@ def test_sweep_compares_no_candidate_that_has_a_reserved_label_as_a_feature(tmp_
     repeated = list(train_candidates(grid, run_retrain, None))
     assert [result.model.feature_names for result in repeated] == [["x0", "x1", "x2", "x3", "x4"]] * 2
     assert run_retrain(**grid[0].get_fields(), minimum_coverage=1.0).model.version == repeated[0].model.version
+
+
+def test_sweep_after_a_compaction_trains_its_earlier_candidates_again(tmp_path, start_cluster):
+    root = append_hours(tmp_path / "table", [1, 1, 2])
+    client = start_cluster(root, "--workers", 1, "--holdout-fraction", 0.2, replica_count=1).client
+
+    def run_retrain(**fields):
+        return fetch_result(client, client.wait_for_retrain(client.submit_retrain("hour=1", publish=False, **fields)))
+
+    [first] = train_candidates(order_grid([1e-1], [0.0]), run_retrain, None)
+    DeltaTable(root).optimize.compact()
+    results = list(train_candidates(order_grid([1e-1, 1e-2], [0.0]), run_retrain, None))
+    assert first.model.version not in [result.model.version for result in results]
+    assert len({round(result.held_out.row_count * result.held_out.click_rate) for result in results}) == 1
 
 
 def test_sweep_without_a_converged_candidate_exits_1(tmp_path):

@@ -255,3 +255,15 @@ def test_deletion_ends_a_held_poll(start_cluster, tmp_path):
         wait_until(lambda: not plain.is_model_confirmed())
         assert operator.wait_for_retrain(operator.submit_retrain("hour-2")).version == models[0].result().version
         assert plain.is_model_confirmed()
+
+
+def test_isolated_replica_does_not_restore_a_model_whose_deletion_was_confirmed(replica):
+    client = Client(replica.url, TOKEN, timeout_seconds=0, allow_unconfirmed=True)
+    deleted, replica.model = client.get_model(), None
+    with pytest.raises(NotFoundError):
+        client.get_model()
+    replica.model, replica.extra_headers = deleted, [f"{UNCONFIRMED_HEADER}: true"]
+    with pytest.raises(NotFoundError):
+        client.get_model()
+    replica.model = build_id_model(deleted.version + 1)
+    assert client.get_model() == replica.model

@@ -7,6 +7,7 @@ import pytest
 from detnewton.control.attempts import decide_outcome
 from detnewton.control.commands import RecordContent
 from detnewton.control.errors import LowerCoverageError
+from detnewton.control.state import Interruption
 from detnewton.formats.content_digests import compute_content_digest, has_changed_shard
 from detnewton.formats.reports import Outcome, RetrainState
 from testing.known_issues import check_expectation, expect_known_issue
@@ -49,3 +50,16 @@ def test_correction_is_relative_to_the_model_in_service_and_not_to_a_rejected_on
     with nullcontext() if is_correction else pytest.raises(LowerCoverageError):
         outcome = decide_outcome(world.state, retrain_id, Outcome(state=RetrainState.PUBLISHED, reason=""), 0.95)
         assert outcome.state is RetrainState.PUBLISHED
+
+
+def test_repetition_that_awaits_the_workers_listings_ends_an_earlier_request():
+    world = World(hours=(1,))
+    retrain_id, content = world.submit("hour-1"), compute_content_digest([NEWEST])
+    world.apply(RecordContent(retrain_id, world.get_attempt(retrain_id).number, content, 0))
+    assert world.finish()
+    earlier_id = world.submit("hour-1", l2=5.0)
+    assert world.submit("hour-1") == retrain_id
+    assert world.get_attempt(earlier_id).interruption is Interruption.SUPERSEDED
+    assert [retrain.id for retrain in world.state.list_unfinished()] == [retrain_id]
+    world.apply(RecordContent(retrain_id, world.get_attempt(retrain_id).number, content, world.state.revision))
+    assert world.get_attempt(retrain_id).state is RetrainState.PUBLISHED

@@ -45,7 +45,9 @@ def test_running_attempt_waits_once_the_earlier_files_return():
 
 def test_recurring_name_is_trained_again_if_the_leader_cannot_list_its_files():
     world = World()
-    world.list_files = lambda name: FileSet(snapshot_key="configured shards", digest="configured shards")
+    world.list_files = lambda name: FileSet(
+        snapshot_key="configured shards", digest="configured shards", is_unidentified=True
+    )
     for time in 1000, 2000:
         assert world.submit("latest", time=time) and world.finish()
 

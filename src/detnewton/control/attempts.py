@@ -47,6 +47,9 @@ def is_settled(state: ClusterState, retrain: Retrain, attempt: Attempt, files: F
         return False
     if attempt.state is RetrainState.PUBLISHED and retrain.request.publish:
         return is_in_service(state, retrain, attempt)
+    is_scored = not retrain.request.publish and retrain.request.settings.holdout_fraction > 0
+    if is_scored and attempt.files.table_version != files.table_version:
+        return False  # A compaction may have changed the held-out rows, on which candidates are compared.
     if not {retrain.request.settings.label, *attempt.reserved_columns}.issuperset(state.reserved_labels.values()):
         return False  # Its model may have a later label as a feature.
     return attempt.state is not RetrainState.FAILED

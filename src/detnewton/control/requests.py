@@ -69,9 +69,19 @@ def _apply_request(draft: StateDraft, command: SubmitRetrain) -> None:
     if previous and not previous.is_finished:
         _merge_request(draft, retrain, previous, command)
     else:
-        if not _is_content_check(state, retrain, command.listing):
+        if not (is_content_check := _is_content_check(state, retrain, command.listing)):
             admission.check_admission(state, retrain)
         enqueue_retrain(draft, retrain, command.listing)
+        # Only the workers' listings are outstanding, and an earlier request must not publish meanwhile.
+        if not is_content_check and _may_repeat_publication(state, retrain, command.listing):
+            confirm_request(draft, retrain)
+
+
+def _may_repeat_publication(state: ClusterState, retrain: Retrain, files: Listing) -> bool:
+    result = retrain.result
+    if not (result and result.state is RetrainState.PUBLISHED and retrain.request.publish):
+        return False
+    return isinstance(files, FileSet) and is_settled(state, retrain, result, files)
 
 
 def _is_content_check(state: ClusterState, retrain: Retrain, files: Listing) -> bool:
@@ -80,12 +90,10 @@ def _is_content_check(state: ClusterState, retrain: Retrain, files: Listing) -> 
     The watermark then applies only once they do, in `record_content`, provided that it would end no queued retrain.
     """
     result, request = retrain.result, retrain.request
-    if not (result and result.content_digest and request.publish and isinstance(files, FileSet)):
+    if not (result and result.content_digest and _may_repeat_publication(state, retrain, files)):
         return False
     is_contended = any(other.is_runnable or other.allows_older for other in state.list_publishing(request.model))
-    if is_contended or describe_site_loss(state, request):
-        return False
-    return result.state is RetrainState.PUBLISHED and is_settled(state, retrain, result, files)
+    return not (is_contended or describe_site_loss(state, request))
 
 
 def _mark_unusable_attempt(draft: StateDraft, command: SubmitRetrain) -> None:

@@ -68,6 +68,8 @@ class Scorer:
             products = np.array([product])
         elif (column_names := _get_column_names(rows)) is not None:
             products = _multiply_table(self, term_set, rows, column_names)
+        elif (columns := _convert_named_rows(rows)) is not None:
+            products = _multiply_table(self, term_set, columns, list(columns))
         elif offsets is None and self._offset_column is not None:
             raise InputError(f"the model was trained with offset column {self._offset_column!r}: pass offsets")
         else:
@@ -125,6 +127,23 @@ def _get_column_names(rows: Any) -> list[Any] | None:
         if (names := getattr(rows, attribute, None)) is not None:
             return list(np.asarray(names, object).tolist() if hasattr(names, "tolist") else names)
     return None
+
+
+def _convert_named_rows(rows: Any) -> dict[str, list[Any]] | None:
+    """Return the columns of one row, or of a list of rows, that names its cells although it is a sequence."""
+    items = [rows] if _get_cell_names(rows) or not isinstance(rows, list | tuple) else rows
+    if not (items and (names := _get_cell_names(items[0]))):
+        return None
+    if any(_get_cell_names(item) != names for item in items):
+        raise InputError(f"every row must have the first row's columns {names}")
+    return {name: [item[index] for item in items] for index, name in enumerate(names)}
+
+
+def _get_cell_names(row: Any) -> list[str]:
+    """Named tuples and SQLAlchemy's rows have `_fields`, Spark's `__fields__`, and those of `sqlite3` have `keys`."""
+    if isinstance(row, Mapping) or hasattr(row, "iloc"):
+        return []
+    return list(getattr(row, "_fields", None) or getattr(row, "__fields__", None) or getattr(row, "keys", list)())
 
 
 def _multiply_scalars(terms: Sequence[Term], row: dict[str, Any]) -> float:

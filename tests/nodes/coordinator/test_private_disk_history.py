@@ -102,6 +102,18 @@ def test_new_rows_under_a_constant_name_are_out_of_sample(site):
     assert [status.served_evaluation.is_in_sample for status in statuses[1:]] == [False, False]
 
 
+@pytest.mark.parametrize("is_corrected", [False, True])
+def test_candidates_have_one_files_digest_unless_a_shard_is_corrected(site, is_corrected):
+    digests = set()
+    with site.run_cluster(has_root=False) as client:
+        for l2 in 0.1, 0.01:
+            site.write_snapshot("hour-1", 1, scale_column if is_corrected and digests else lambda columns: None)
+            status = client.wait_for_retrain(client.submit_retrain("hour-1", publish=False, l2=l2, minimum_coverage=1))
+            assert status.state == "candidate", status.reason
+            digests.add(status.files_digest)
+    assert len(digests) == 1 + is_corrected
+
+
 def test_recurring_name_waits_for_a_new_manifest_and_marker(site):
     with site.run_cluster() as client:
         for hour, name in (5, "hour-05"), (28, "hour-04"):

@@ -34,7 +34,7 @@ from detnewton.control.attempts import is_in_service
 from detnewton.control.errors import ApiError
 from detnewton.control.planning import list_queue
 from detnewton.control.schedule import compute_due_time, get_settings, is_plain_pause
-from detnewton.control.state import ClusterState, Interruption, Retrain
+from detnewton.control.state import Attempt, ClusterState, Interruption, Retrain
 from detnewton.control.workers import merge_workers
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import RetrainState
@@ -94,7 +94,7 @@ def describe_retrain(
         replaced_by=replaced_by,
         follow_up_id=retrain.id if attempt.is_follow_up else None,
         slowest_worker=_find_slowest_worker(attempt.rounds),
-        files_digest=(attempt.files and attempt.files.digest) or None,
+        files_digest=_compute_files_digest(attempt),
         logical_time=request.snapshot.time.value if request.snapshot.time else None,
         suspended_sites=list(attempt.files.suspended_sites) if attempt.files else [],
         is_cancelled=attempt.interruption in _CANCELLATIONS,
@@ -433,3 +433,11 @@ def _summarize_site(site: str, workers: list[WorkerStatus]) -> SiteStatus:
         expected_worker_count=len(workers),
         unresponsive_worker_count=sum(worker.state is ConnectionState.UNRESPONSIVE for worker in workers),
     )
+
+
+def _compute_files_digest(attempt: Attempt) -> str | None:
+    """It covers the content that only workers have stated."""
+    digest = attempt.files.digest if attempt.files else ""
+    if digest and attempt.content_digest:
+        digest = compute_digest(f"{digest}:{attempt.content_digest}".encode())[:32]
+    return digest or None
