@@ -1,6 +1,8 @@
 """`detnewton backtest`, checked against the independent solver and scikit-learn's metrics."""
 
 import json
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pandas as pd
@@ -8,13 +10,17 @@ import pytest
 from scipy.special import expit
 
 from detnewton import Model
+from detnewton.api import ConnectionState
+from detnewton.cli.commands import backtest
 from detnewton.datasets.listing import DataLocation
 from detnewton.errors import InputError
+from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX, RetrainState
 from detnewton.nodes.coordinator.inputs.snapshot_range import list_snapshot_range
 from testing.commands import run_command
 from testing.metrics import compute_expected_metrics
 from testing.reference import read_dataset, solve_reference
 from testing.shards import build_columns, write_columns
+from testing.waiting import wait_until
 
 FEATURE_NAMES = [f"x{index}" for index in range(5)]
 
@@ -166,3 +172,68 @@ def test_a_cluster_orders_the_range_by_the_configured_pattern(tmp_path, start_cl
         result = run_command(*arguments, *bounds)
         assert result.returncode == 0, result.stderr
         assert [step["snapshot"] for step in json.loads(result.stdout)["steps"]] == expected_names
+
+
+def test_cluster_skips_only_the_hour_that_lacks_a_file_of_its_manifest(tmp_path, start_cluster):
+    """The next window awaits that hour for the straggler timeout, which exceeds the backtest's own."""
+    paths = write_hours(tmp_path / "data", range(4), row_count=2000)
+    lost_path = write_columns(paths[2].with_name("other.parquet"), build_columns(2000, seed=9))
+    assert run_command("manifest", lost_path.parent, "--write").returncode == 0
+    lost_path.unlink()
+    options = "--workers=1", "--set=timing.straggler_timeout_seconds=20"
+    cluster = start_cluster(tmp_path / "data", *options, replica_count=1)
+
+    result = run_command("backtest", "--window=2", "--state-directory", cluster.state_directory, "--json")
+
+    assert result.returncode == 1 and "1 of 4 retrains failed" in result.stderr
+    steps = json.loads(result.stdout)["steps"]
+    assert [step["version"] is None for step in steps] == [False, False, True, False]
+    check_metrics(steps[3]["evaluation"], *score_reference(paths[:2], paths[3]))
+
+
+def test_hour_of_a_disconnected_worker_is_not_incomplete(tmp_path, start_cluster):
+    for index in range(2):
+        write_columns(tmp_path / "data" / "hour-0" / f"shard-{index}.parquet", build_columns(2000, seed=index))
+    (tmp_path / "data" / "hour-0" / "_SUCCESS").touch()
+    cluster = start_cluster(tmp_path / "data", replica_count=1)
+    client = cluster.client
+    cluster.kill_node("shard-0")
+    retrain_id = client.submit_retrain("hour-0", publish=False)
+
+    def find_shortage():
+        status = client.get_retrain(retrain_id)
+        return status if "no usable worker" in status.reason else None
+
+    assert not backtest._is_incomplete(client, wait_until(find_shortage))
+
+
+@pytest.mark.parametrize(
+    ("workers", "expected"),
+    [
+        ([("east", "connected"), ("suspended", "disconnected")], True),
+        ([("east", "connected"), ("east", "disconnected")], False),
+        ([("east", "connected"), ("east", "unresponsive")], False),
+        ([], False),
+    ],
+)
+def test_unlisted_files_are_awaited_while_a_worker_is_absent(workers, expected):
+    client, status = Mock(), Mock(state=RetrainState.DELAYED, suspended_sites=["suspended"])
+    cluster, workers = client.get_status(), [Mock(site=site, state=ConnectionState(state)) for site, state in workers]
+    cluster.workers = [worker for worker in workers if worker.state != "disconnected"]
+    cluster.disconnected_workers = [worker for worker in workers if worker.state == "disconnected"]
+    status.progress.lacks_files = True
+    assert backtest._is_incomplete(client, status) == expected
+
+
+@pytest.mark.parametrize(("wait_seconds", "is_cancelled"), [([100, 108, 112, 120], False), ([100, 108, 111], True)])
+def test_timeout_counts_from_the_start_of_each_wait(monkeypatch, wait_seconds, is_cancelled):
+    def follow_retrain(retrain_id, interval_seconds):
+        for clock.monotonic.return_value in sorted([0, *wait_seconds, 130] + [110] * (not is_cancelled)):
+            reason = f"{SNAPSHOT_WAIT_PREFIX}no marker" if clock.monotonic() in wait_seconds else "queued"
+            yield SimpleNamespace(state=RetrainState.PENDING, reason=reason, age_seconds=clock.monotonic())
+
+    clock, client = Mock(), Mock(follow_retrain=follow_retrain)
+    for name, value in ("time", clock), ("ProgressPrinter", Mock()), ("msgspec", Mock()):
+        monkeypatch.setattr(backtest, name, value, raising=False)
+    backtest._run_on_cluster(client, "hour-0", 0)
+    assert client.cancel_retrain.called == is_cancelled

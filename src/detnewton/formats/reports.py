@@ -249,3 +249,5 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     """The most recent ones, oldest first."""
     is_coverage_known: bool = True
     """False, with a `coverage` of 0, while the snapshot's size has no upper bound."""
+    lacks_files: bool = False
+    """The newest snapshot cannot reach the minimum coverage with the files that the root or a worker has listed."""

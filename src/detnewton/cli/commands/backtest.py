@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import csv
 import io
+import time
 from collections.abc import Callable, Iterator
 from functools import partial
 from importlib.util import find_spec
@@ -12,7 +13,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from detnewton.api import RetrainStatus
+from detnewton.api import ConnectionState, RetrainStatus
 from detnewton.cli.connection import add_connection_options, add_model_option, create_client
 from detnewton.cli.metrics import EVALUATION_HEADER, format_evaluation
 from detnewton.cli.model_table import describe_omitted_sites
@@ -144,14 +145,17 @@ def _open_cluster(
 
 
 def _run_on_cluster(client: Client, snapshot: str, baseline_version: int, /, **fields: object) -> RetrainStatus:
-    printer = ProgressPrinter()
+    printer, incomplete_since = ProgressPrinter(), None
     retrain_id = client.submit_retrain(snapshot, publish=False, baseline_version=baseline_version, **fields)
     try:
         for status in client.follow_retrain(retrain_id, interval_seconds=QUIET_SECONDS):
             printer.print_skipped_snapshots(status)
             printer.print_delay(status)
-            is_incomplete = status.state is RetrainState.PENDING and status.reason.startswith(SNAPSHOT_WAIT_PREFIX)
-            if is_incomplete and status.age_seconds > INCOMPLETE_SNAPSHOT_TIMEOUT_SECONDS:
+            if not _is_incomplete(client, status):
+                incomplete_since = None
+            elif incomplete_since is None:
+                incomplete_since = time.monotonic()
+            elif time.monotonic() > incomplete_since + INCOMPLETE_SNAPSHOT_TIMEOUT_SECONDS:
                 reason = status.reason.removeprefix(SNAPSHOT_WAIT_PREFIX)
                 return msgspec.structs.replace(client.cancel_retrain(retrain_id), reason=reason)
     except KeyboardInterrupt:
@@ -159,6 +163,18 @@ def _run_on_cluster(client: Client, snapshot: str, baseline_version: int, /, **f
             client.cancel_retrain(retrain_id)
         raise
     return status
+
+
+def _is_incomplete(client: Client, status: RetrainStatus) -> bool:
+    """Return whether the snapshot itself lacks data. A worker that is not connected may have its files."""
+    if status.state is RetrainState.PENDING:
+        return status.reason.startswith(SNAPSHOT_WAIT_PREFIX)
+    if not (status.progress and status.progress.lacks_files):
+        return False
+    cluster = client.get_status()
+    workers = *cluster.workers, *cluster.disconnected_workers
+    states = {worker.state for worker in workers if worker.site not in status.suspended_sites}
+    return states == {ConnectionState.CONNECTED}
 
 
 def _describe_outcome(step: "BacktestStep") -> str:

@@ -112,7 +112,7 @@ class ProgressReporter:
         reasons = ["waiting for the workers' inventories" if is_waiting else "committing"]
         if is_waiting and (unverified_names := sorted(awaited_names)):
             reasons = [f"waiting for the file fingerprints of {list_names(unverified_names)}"]
-        awaited_shards, errors = list[str](), dict[str, str]()
+        awaited_shards, errors, lacks_files = list[str](), dict[str, str](), False
         is_coverage_known = not (supervisor and assessment and supervisor.get_coverage().find_unbounded_shards().any())
         if supervisor and assessment and is_waiting:
             table = supervisor.table
@@ -135,6 +135,9 @@ class ProgressReporter:
                     coverage = f"{assessment.share:.1%}, below {minimum:.0%}" if is_coverage_known else "unknown"
                     reasons = [f"coverage is {coverage}: {reasons[0]}"]
                 reasons += _explain_delay(supervisor, assessment.statuses)
+                is_unlisted = table.is_placeholder | table.build_mask(table.find_shard_errors())
+                is_lost = is_unlisted & (assessment.statuses == SplitStatus.UNAVAILABLE)
+                lacks_files = bool(supervisor.get_coverage().compute_snapshot_shares(is_lost)[0] < minimum)
         failures = supervisor.scheduler.readers.failures.values() if supervisor else ()
         worker_errors = {w: c.message for item in failures for w, c in item.causes.items() if not c.is_input_error}
         activities = [_describe_worker(worker, worker_errors.get(worker, "")) for worker in self._workers.values()]
@@ -146,6 +149,7 @@ class ProgressReporter:
             round_number=number,
             coverage=assessment.share if assessment else 0.0,
             is_coverage_known=is_coverage_known,
+            lacks_files=lacks_files,
             awaited_shards=awaited_shards,
             shard_errors=errors,
             rejections=dict(self.rejection_counts),
