@@ -223,3 +223,23 @@ def test_a_strong_penalty_does_not_shorten_the_window_on_a_cluster(tmp_path, sta
     assert report["best"]["l2"] == 1e-4
     for candidate in report["candidates"]:
         assert cluster.client.get_model(candidate["version"]).older_snapshots == ["hour-1", "hour-0"]
+
+
+def test_repeated_sweep_advises_a_command_that_publishes_its_promoted_candidate(tmp_path, start_cluster):
+    for hour in range(2):
+        write_columns(tmp_path / "data" / f"hour-{hour}" / "part.parquet", build_columns(2000, seed=hour))
+        (tmp_path / "data" / f"hour-{hour}" / "_SUCCESS").touch()
+    cluster = start_cluster(tmp_path / "data", "--workers=1", "--set=training.gate=false", replica_count=1)
+    client, connection = cluster.client, ["--state-directory", cluster.state_directory]
+
+    def publish_best_candidate():
+        output = run_command("sweep", "--snapshot=hour-0", "--l2=0.1,0.001", *connection).stdout
+        result = run_command(*output.split("`")[1].split()[1:], *connection)
+        assert result.returncode == 0, result.stderr
+        return client.get_model().coefficients
+
+    expected = publish_best_candidate()
+    assert publish_best_candidate() == expected
+    assert client.wait_for_retrain(client.submit_retrain("hour-1")).state == "published"
+    assert client.get_model().coefficients != expected
+    assert publish_best_candidate() == expected

@@ -39,6 +39,8 @@ class TrainingResult:
     violations: Sequence[str] = ()
     """The checks of the release gate that the model or its newest snapshot has failed."""
     files_digest: str | None = None
+    is_published: bool = False
+    """Also of a candidate that has been promoted. `model` is then the published copy."""
 
 
 def fetch_result(client: Client, status: RetrainStatus) -> TrainingResult:
@@ -58,7 +60,8 @@ def fetch_result(client: Client, status: RetrainStatus) -> TrainingResult:
         if status.state is not RetrainState.FAILED:
             raise
         raise DetnewtonError(status.reason) from None  # An id model's earlier rounds are no versions.
-    return TrainingResult(model, status.reason, held_out, violations, status.files_digest)
+    is_published = status.state is RetrainState.PUBLISHED
+    return TrainingResult(model, status.reason, held_out, violations, status.files_digest, is_published)
 
 
 @dataclass(frozen=True)

@@ -85,7 +85,7 @@ def run_sweep(arguments: argparse.Namespace) -> None:
     if arguments.output:
         best.model.save(arguments.output)
     report = sweep.SweepReport(list(map(sweep.summarize_candidate, results)), sweep.summarize_candidate(best))
-    print_result(report, _describe_report(report, arguments), as_json=arguments.json)
+    print_result(report, _describe_report(report, arguments, best.is_published), as_json=arguments.json)
 
 
 def _check_arguments(arguments: argparse.Namespace, grid: list[sweep.Penalties]) -> None:
@@ -136,7 +136,7 @@ def _describe_penalties(item: sweep.Candidate) -> str:
     )
 
 
-def _describe_report(report: sweep.SweepReport, arguments: argparse.Namespace) -> str:
+def _describe_report(report: sweep.SweepReport, arguments: argparse.Namespace, is_promoted: bool) -> str:
     best, has_versions = report.best, arguments.snapshot is not None
     assert best.held_out is not None
     header = ["l2", "l1", *METRIC_NAMES, "nonzero", "rounds", *["version"] * has_versions]
@@ -152,7 +152,9 @@ def _describe_report(report: sweep.SweepReport, arguments: argparse.Namespace) -
         format_table(header, [row[: len(header)] for row in rows]),
         f"best log-loss on {best.held_out.row_count} held-out rows: {_describe_penalties(best)}",
     ]
-    if has_versions:
+    if has_versions and is_promoted:
+        lines.append(f"it has been promoted; `detnewton model revert {best.version}` publishes it again")
+    elif has_versions:
         lines.append(f"`detnewton model promote {best.version}` publishes it")
     if arguments.output:
         lines.append(f"wrote {arguments.output}")
