@@ -154,6 +154,37 @@ tests:
           - exp_labels: {job: detnewton-b, severity: warning}
             exp_annotations: {summary: Determinant weights have collapsed in three successive retrains.}
 
+  - name: collapsed weights are counted across the first rounds of each retrain, which have none
+    interval: 1m
+    input_series:
+      - {series: 'detnewton_weight_exponent{job="detnewton-a"}', values: _x2 0x57 stale _x1 0x57 stale _x1 0x20}
+      - series: 'detnewton_weight_effective_share_ratio{job="detnewton-b"}'
+        values: _x2 0.002x57 stale _x1 0.002x57 stale _x1 0.002x20
+    alert_rule_test:
+      - alertname: DetnewtonWeightCollapse
+        eval_time: 133m
+        exp_alerts:
+          - exp_labels: {job: detnewton-a, severity: warning}
+            exp_annotations: {summary: Determinant weights have collapsed in three successive retrains.}
+          - exp_labels: {job: detnewton-b, severity: warning}
+            exp_annotations: {summary: Determinant weights have collapsed in three successive retrains.}
+
+  - name: two collapses before a healthy retrain or one without weights raise no alert
+    interval: 1m
+    input_series:
+      - {series: 'detnewton_weight_exponent{job="detnewton-a"}', values: _x2 0x57 stale _x1 0x57 stale _x1 1x58}
+      - {series: 'detnewton_weight_exponent{job="detnewton-b"}', values: _x2 0x57 stale _x1 0x57 stale}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[3h])', eval_time: 3h, exp_samples: []}
+
+  - name: the tempered shares of 800 and of 1000 workers raise no alert
+    interval: 1m
+    input_series:
+      - {series: 'detnewton_weight_effective_share_ratio{job="detnewton-a"}', values: 0.15625x180}
+      - {series: 'detnewton_weight_effective_share_ratio{job="detnewton-b"}', values: 0.125x180}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[3h])', eval_time: 3h, exp_samples: []}
+
   - name: five replicas fail one after another
     interval: 1m
     input_series:

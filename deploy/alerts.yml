@@ -76,9 +76,10 @@ groups:
           summary: The last retrain failed.
       - alert: DetnewtonWeightCollapse
         # Tempering keeps the effective share up by lowering the exponent, so a collapse shows in either.
+        # Its lowest floor of the share is 0.125. The range spans a retrain's first rounds, which have no weights.
         expr: >-
-          min by (job) (detnewton_weight_exponent) < 0.05
-          or min by (job) (detnewton_weight_effective_share_ratio) < 0.2
+          min by (job) (last_over_time(detnewton_weight_exponent[10m])) < 0.05
+          or min by (job) (last_over_time(detnewton_weight_effective_share_ratio[10m])) < 0.1
         for: 130m
         labels: {severity: warning}
         annotations:
