@@ -1,5 +1,6 @@
 """Apache Iceberg tables, through `pyiceberg`."""
 
+import json
 import math
 import re
 import struct
@@ -18,10 +19,11 @@ from pyiceberg.io.pyarrow import _read_deletes
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestEntry, ManifestFile
 from pyiceberg.partitioning import PartitionField
 from pyiceberg.schema import index_by_id
-from pyiceberg.serializers import FromInputFile
+from pyiceberg.serializers import Compressor
 from pyiceberg.table import StaticTable, Table
 from pyiceberg.table.delete_file_index import DeleteFileIndex
 from pyiceberg.table.deletion_vector import deletion_vectors_from_puffin_file
+from pyiceberg.table.metadata import TableMetadataUtil
 from pyiceberg.table.puffin import PuffinFile
 from pyiceberg.table.snapshots import Operation, Snapshot, ancestors_of
 from pyiceberg.transforms import BucketTransform, IdentityTransform, VoidTransform, YearTransform
@@ -62,8 +64,26 @@ def load_table(root: str) -> Table:
         path = _find_current_metadata(store, f"{path}/metadata")
     io = StoreFileIO(root)
     location = path if store.is_local else f"s3://{path}"
-    metadata = FromInputFile.table_metadata(io.new_input(location))
+    with io.new_input(location).open() as file, Compressor.get_compressor(location).stream_decompressor(file) as source:
+        content = source.read().decode()
+    if '"variant"' in content:
+        content = json.dumps(json.loads(content, object_hook=_omit_variant_fields))
+    metadata = TableMetadataUtil.parse_raw(content)
     return StaticTable(("static-table", location), metadata, location, io, NoopCatalog("static-table"))
+
+
+def _omit_variant_fields(item: dict[str, Any]) -> dict[str, Any]:
+    """PyIceberg cannot parse the type `variant`. `item` is any object of the metadata, and inner ones come first."""
+
+    def is_variant(data_type: Any) -> bool:
+        if not isinstance(data_type, dict):
+            return bool(data_type == "variant")
+        is_empty_struct = data_type.get("fields") == []
+        return is_empty_struct or any(is_variant(data_type.get(key)) for key in ("element", "key", "value"))
+
+    if item.get("type") == "struct" and isinstance(fields := item.get("fields"), list):
+        return item | {"fields": [field for field in fields if not is_variant(field["type"])]}
+    return item
 
 
 def _find_current_metadata(store: FileStore, directory: str) -> str:

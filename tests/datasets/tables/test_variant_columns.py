@@ -1,0 +1,47 @@
+"""Iceberg's type `variant`. PyIceberg cannot write it, so the tests change a column's type in the metadata."""
+
+import json
+from pathlib import Path
+
+import pyarrow as pa
+import pytest
+from pyiceberg.catalog import load_catalog
+
+from detnewton.datasets.table_logs.roots import open_table_log
+from detnewton.readers.errors import DataUnavailableError
+from testing.known_issues import check_expectation, expect_known_issue
+from testing.tables import assert_optimum, create_iceberg_table, create_rows, train_model
+
+ROWS = create_rows(1, 0)
+
+
+def write_variant_table(directory, is_list=False):
+    """Return the path of the metadata file."""
+    cell = {"metadata": b"\x01\x00\x00", "value": b"\x00"}
+    rows = ROWS.append_column("payload", pa.array([[cell] if is_list else cell] * len(ROWS)))
+    table = create_iceberg_table(directory)
+    table.update_schema().union_by_name(rows.schema).commit()
+    table.append(rows)
+    path = Path(table.metadata_location.removeprefix("file://"))
+    metadata = json.loads(path.read_text())
+    field = metadata["schemas"][-1]["fields"][-1]
+    field["type"] = field["type"] | {"element": "variant"} if is_list else "variant"
+    path.write_text(json.dumps(metadata | {"format-version": 3, "next-row-id": len(rows)}))
+    return path
+
+
+@pytest.mark.parametrize("is_list", [False, True])
+def test_unused_variant_column_is_ignored(tmp_path, is_list):
+    assert_optimum(train_model(write_variant_table(tmp_path, is_list), features=("x", "y")), ROWS)
+
+
+@expect_known_issue("a catalog's client parses the metadata itself")
+def test_table_with_a_variant_column_opens_through_its_catalog(tmp_path, monkeypatch):
+    write_variant_table(tmp_path)
+    catalog = load_catalog("test", uri=f"sqlite:///{tmp_path}/catalog.db")
+    monkeypatch.setattr("detnewton.datasets.table_logs.iceberg.load_catalog", lambda name: catalog)
+    try:
+        open_table_log("iceberg://test/ads.clicks")
+    except DataUnavailableError as error:
+        check_expectation("variant" not in str(error), error)
+        raise
