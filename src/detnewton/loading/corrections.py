@@ -4,7 +4,7 @@ import copy
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
-from functools import reduce
+from functools import partial, reduce
 
 import numpy as np
 
@@ -12,7 +12,8 @@ from detnewton.errors import InputError
 from detnewton.loading.chunks import Segment
 from detnewton.model.encoder import CategoryEncoder
 from detnewton.model.ids.cells import IdCells, compute_item_keys
-from detnewton.model.ids.fields import FieldEntries, cross_entries, expand_items, join_entries
+from detnewton.model.ids.decimal_scales import build_scored_entries, compute_rescaled_margins
+from detnewton.model.ids.fields import FieldEntries, cross_entries, join_entries
 from detnewton.model.ids.table import IdTable
 from detnewton.numerics.ids.hashing import COMPILED_HASHER
 from detnewton.objective.corrections import ColumnTerm, Correction, IdTerm
@@ -66,13 +67,14 @@ def _compute_id_margins(span: RowSpan, term: IdTerm) -> np.ndarray:
     def hash_part(part: IdCells | FieldEntries) -> FieldEntries:
         if isinstance(part, FieldEntries):
             return part
-        return FieldEntries(expand_items(part, *compute_item_keys([part], COMPILED_HASHER)), part.offsets)
+        return build_scored_entries(part, *compute_item_keys([part], COMPILED_HASHER))
 
-    columns = (join_entries(list(map(hash_part, read_id_parts(span, column)))) for column in term.field.columns)
+    columns = [join_entries(list(map(hash_part, read_id_parts(span, column)))) for column in term.field.columns]
     entries = reduce(cross_entries, columns)
-    values = IdTable(term.content, [term.id_count]).find_coefficients(entries.keys, np.zeros(1, int))
-    products = values.astype(np.float64) * (1.0 if entries.values is None else entries.values)
-    return np.bincount(entries.find_row_indices(), products, span.row_count)
+    search = partial(IdTable(term.content, [term.id_count]).find_coefficients, field_indices=np.zeros(1, int))
+    products = search(entries.keys).astype(np.float64) * (1.0 if entries.values is None else entries.values)
+    margins = np.bincount(entries.find_row_indices(), products, span.row_count)
+    return np.asarray(margins + compute_rescaled_margins(columns, search, COMPILED_HASHER))
 
 
 def _compute_margins(span: RowSpan, term: ColumnTerm) -> np.ndarray:

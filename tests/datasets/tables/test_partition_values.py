@@ -2,7 +2,6 @@
 
 import json
 import zlib
-from contextlib import suppress
 from datetime import UTC, datetime
 from decimal import Decimal
 
@@ -29,7 +28,6 @@ from detnewton.readers.column_mapping import MappedColumn, encode_column_mapping
 from detnewton.readers.selection import select_span
 from detnewton.readers.tables import open_table
 from testing.commands import run_command
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.models import build_model
 from testing.tables import assert_optimum, create_rows, train_model
 
@@ -305,16 +303,13 @@ def test_widened_delta_decimal_has_one_identity_in_all_files(tmp_path, role):
     np.testing.assert_allclose(actual.predict_proba(new_rows), expected.predict_proba(new_rows), atol=1e-3)
 
 
-@expect_known_issue("a decimal id is its digits, and the model has only the hashes of the former ones")
-def test_id_model_scores_or_refuses_a_decimal_that_was_widened_since_its_training(tmp_path):
+def test_id_model_scores_a_decimal_that_was_widened_since_its_training(tmp_path):
     rows = create_keyed_rows(pa.array([Decimal("0.5"), Decimal("1.5")], pa.decimal128(6, 1)))
     write_deltalake(tmp_path, rows)
     model = train_model(tmp_path, ids=("key",), id_l2=1e-4)
     expected_loss = evaluate_files(model, str(tmp_path), DataSettings()).log_loss
     widen_last_column(tmp_path, "decimal(6,1)", "decimal(6,2)")
-    with suppress(InputError):
-        loss = evaluate_files(model, str(tmp_path), DataSettings()).log_loss
-        check_expectation(loss == expected_loss, loss)
+    assert evaluate_files(model, str(tmp_path), DataSettings()).log_loss == expected_loss
 
 
 def test_mapping_of_a_column_without_a_promotion_has_four_fields():

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from decimal import Decimal
 from functools import cache, partial
 from itertools import accumulate, chain
 from typing import Any, NamedTuple
@@ -60,6 +61,8 @@ class IdCells:
     """Some cell was a number, so it has lost any leading zeros."""
     rule: IdentityRule | None = None
     """For texts. None stands for the rule of a column without an `id_type`."""
+    decimal_items: Sequence[Any] = ()
+    """The cells of `items`, if one of them is a `Decimal`."""
 
 
 def convert_cells(values: Any, id_type: IdType | None = None) -> IdCells:
@@ -157,7 +160,8 @@ def _convert_objects(id_type: IdType | None, cells: list[Any]) -> IdCells:
     has_numbers = any(
         part and not isinstance(cell, str | bytes | UUID) for cell, part in zip(cells, parts, strict=True)
     )
-    return IdCells(_pack_parts(parts), has_numbers=has_numbers)
+    decimal_items = cells if any(issubclass(cell_type, Decimal) for cell_type in types) else ()
+    return IdCells(_pack_parts(parts), has_numbers=has_numbers, decimal_items=decimal_items)
 
 
 def _encode_cell(id_type: IdType | None, index: int, cell: Any) -> bytes:
@@ -210,8 +214,12 @@ def _compute_text_keys(parts: Sequence[PackedTexts], rule: IdentityRule, hasher:
         bounds = zip(starts[is_irregular].tolist(), stops[is_irregular].tolist(), strict=True)
         indices = [distinct.setdefault(content[start:stop], len(distinct)) for start, stop in bounds]
         identities = list(map(rule.identify_cell, distinct))
-        keys[is_irregular] = hasher.hash_texts(*_join_texts([_pack_texts(identities)]))[0][indices]
+        keys[is_irregular] = hash_identities(identities, hasher)[indices]
     return keys
+
+
+def hash_identities(identities: list[str], hasher: KeyHasher) -> np.ndarray:
+    return hasher.hash_texts(*_join_texts([_pack_texts(identities)]))[0]
 
 
 def compute_item_keys(columns: Sequence[IdCells], hasher: KeyHasher = NUMPY_HASHER) -> list[np.ndarray]:

@@ -19,6 +19,8 @@ class FieldEntries(NamedTuple):
     keys: np.ndarray
     offsets: np.ndarray | None = None
     values: np.ndarray | None = None
+    fractions: np.ndarray | None = None
+    """Only for scoring: the shortest text of each entry that is a fractional decimal, and a false value for others."""
 
     @property
     def row_count(self) -> int:
@@ -28,11 +30,10 @@ class FieldEntries(NamedTuple):
         return np.arange(len(self.keys) + 1) if self.offsets is None else self.offsets
 
     def select_rows(self, start: int, stop: int) -> "FieldEntries":
-        if self.offsets is None:
-            return FieldEntries(self.keys[start:stop])
-        entries = slice(self.offsets[start], self.offsets[stop])
-        values = None if self.values is None else self.values[entries]
-        return FieldEntries(self.keys[entries], self.offsets[start : stop + 1] - self.offsets[start], values)
+        entries = slice(start, stop) if self.offsets is None else slice(self.offsets[start], self.offsets[stop])
+        offsets = None if self.offsets is None else self.offsets[start : stop + 1] - self.offsets[start]
+        values, fractions = (None if item is None else item[entries] for item in (self.values, self.fractions))
+        return FieldEntries(self.keys[entries], offsets, values, fractions)
 
     def find_row_indices(self) -> np.ndarray:
         return np.arange(self.row_count).repeat(np.diff(self.get_offsets()))
@@ -57,20 +58,32 @@ def cross_entries(left: FieldEntries, right: FieldEntries) -> FieldEntries:
     """Return every pair of a row's entries."""
     if left.offsets is None and right.offsets is None:
         return FieldEntries(cross_keys(left.keys, right.keys))
+    offsets, _, left_indices, right_indices = find_pair_indices(left, right)
+    return FieldEntries(cross_keys(left.keys[left_indices], right.keys[right_indices]), offsets)
+
+
+def find_pair_indices(left: FieldEntries, right: FieldEntries) -> tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray]:
+    """Return the offsets of the rows among the pairs, and each pair's row, left entry and right entry."""
     left_offsets, right_offsets = left.get_offsets(), right.get_offsets()
     counts = np.diff(left_offsets) * (right_counts := np.diff(right_offsets))
     offsets, rows = np.append(0, counts.cumsum()), np.arange(len(counts)).repeat(counts)
     left_indices, right_indices = np.divmod(np.arange(len(rows)) - offsets[rows], right_counts[rows])
-    keys = cross_keys(left.keys[left_offsets[rows] + left_indices], right.keys[right_offsets[rows] + right_indices])
-    return FieldEntries(keys, offsets)
+    left_indices += left_offsets[rows]
+    right_indices += right_offsets[rows]
+    return offsets, rows, left_indices, right_indices
 
 
 def iterate_cross_blocks(left: FieldEntries, right: FieldEntries) -> Iterator[tuple[int, FieldEntries]]:
-    """Yield the first row and `cross_entries` of consecutive blocks: one row, or at most `_BLOCK_PAIR_COUNT` pairs."""
+    """Yield the first row and `cross_entries` of each of `iterate_row_blocks`."""
+    return ((start, cross_entries(*parts)) for start, *parts in iterate_row_blocks(left, right))
+
+
+def iterate_row_blocks(left: FieldEntries, right: FieldEntries) -> Iterator[tuple[int, FieldEntries, FieldEntries]]:
+    """Yield the first row and the entries of consecutive blocks: one row, or at most `_BLOCK_PAIR_COUNT` pairs."""
     bounds, start = np.append(0, (np.diff(left.get_offsets()) * np.diff(right.get_offsets())).cumsum()), 0
     while start < left.row_count:
         stop = max(int(bounds.searchsorted(bounds[start] + _BLOCK_PAIR_COUNT, "right")) - 1, start + 1)
-        yield start, cross_entries(left.select_rows(start, stop), right.select_rows(start, stop))
+        yield start, left.select_rows(start, stop), right.select_rows(start, stop)
         start = stop
 
 
@@ -78,11 +91,15 @@ def join_entries(parts: Sequence[FieldEntries]) -> FieldEntries:
     if len(parts) == 1:
         return parts[0]
     keys = np.concatenate([part.keys for part in parts])
+    fractions = None
+    if any(part.fractions is not None for part in parts):
+        arrays = [np.full(len(part.keys), None) if part.fractions is None else part.fractions for part in parts]
+        fractions = np.concatenate(arrays)
     if all(part.offsets is None for part in parts):
-        return FieldEntries(keys)
+        return FieldEntries(keys, fractions=fractions)
     offsets = np.concatenate([[0], *(np.diff(part.get_offsets()) for part in parts)]).cumsum()
     if all(part.values is None for part in parts):
-        return FieldEntries(keys, offsets)
+        return FieldEntries(keys, offsets, fractions=fractions)
     values = [np.ones(len(part.keys), np.float32) if part.values is None else part.values for part in parts]
     return FieldEntries(keys, offsets, np.concatenate(values))
 

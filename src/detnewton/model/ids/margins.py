@@ -1,6 +1,7 @@
 """What a model's id fields add to the margins."""
 
 from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -9,11 +10,11 @@ from detnewton.errors import CellError, InputError
 from detnewton.model.encoding import IdColumn, IdField, list_id_columns
 from detnewton.model.ids.cells import NUMPY_HASHER, IdCells, KeyHasher, PackedTexts, compute_item_keys
 from detnewton.model.ids.coefficients import IdCoefficients
+from detnewton.model.ids.decimal_scales import build_scored_entries, compute_rescaled_margins
 from detnewton.model.ids.fields import (
     FieldEntries,
     convert_id_column,
     cross_entries,
-    expand_items,
     iterate_cross_blocks,
 )
 from detnewton.model.terms import NumericTerm, TermSet
@@ -76,16 +77,18 @@ class IdScorer:
         hasher = self._choose_functions(items.text_count if isinstance(items, PackedTexts) else len(items)).hasher
         keys = iter(compute_item_keys(list(cells.values()), hasher))
         return [
-            FieldEntries(expand_items(item, next(keys)), item.offsets) if isinstance(item, IdCells) else item
-            for item in converted.values()
+            build_scored_entries(item, next(keys)) if isinstance(item, IdCells) else item for item in converted.values()
         ]
 
     def compute_margins(self, columns: Sequence[FieldEntries]) -> np.ndarray:
         """Return the float64 sum of all fields. `columns` has the entries of each of `self.columns`."""
         table, margins, scalar_keys = self._coefficients.get_table(), np.zeros(columns[0].row_count), {}
-        kernel = self._choose_functions(len(margins)).search_kernel
+        hasher, kernel = self._choose_functions(len(margins))
         for index, sources in enumerate(self._column_indices):
             parts = [columns[source] for source in sources]
+            if parts[0].fractions is not None or parts[-1].fractions is not None:
+                search = partial(table.find_coefficients, field_indices=np.array([index]), search_kernel=kernel)
+                margins += compute_rescaled_margins(parts, search, hasher)
             if all(part.offsets is None for part in parts):
                 scalar_keys[index] = (cross_entries(*parts) if len(parts) > 1 else parts[0]).keys
                 continue
@@ -115,6 +118,7 @@ class IdScorer:
             else np.array([cell], float)
             for column, cell in zip(columns, cells, strict=True)
         }
-        first, *others = self.convert_columns(values)
-        keys = (cross_entries(first, *others) if others else first).keys
-        return float(self._coefficients.get_table().find_coefficients(keys, np.array([index]))[0])
+        parts = self.convert_columns(values)
+        search = partial(self._coefficients.get_table().find_coefficients, field_indices=np.array([index]))
+        coefficients = search((cross_entries(*parts) if len(parts) > 1 else parts[0]).keys)
+        return float((coefficients + compute_rescaled_margins(parts, search, NUMPY_HASHER))[0])
