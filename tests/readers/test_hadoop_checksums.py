@@ -5,8 +5,9 @@ import random
 import zlib
 from contextlib import suppress
 from itertools import pairwise
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
+import botocore.session
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -85,14 +86,14 @@ def test_link_cycle_in_place_of_checksums_is_ignored(tmp_path):
 @pytest.mark.parametrize(("key_length", "is_requested"), [(1019, True), (1020, False)])
 def test_key_above_the_limit_of_an_object_store_is_not_requested(key_length, is_requested):
     file = Mock(path="bucket/" + "part-0".ljust(key_length, "0"), is_local=False, format=FileFormat.CSV)
-    file.store.find_file.return_value = None
+    file.store.find_optional_file.return_value = None
     attach_checksums(file)
-    assert file.store.find_file.called == is_requested
+    assert file.store.find_optional_file.called == is_requested
 
 
 def test_transient_lookup_error_does_not_skip_the_check():
     file = Mock(path="bucket/part-0.csv", is_local=False, format=FileFormat.CSV)
-    file.store.find_file.side_effect = ConnectionError("status code: 503")
+    file.store.find_optional_file.side_effect = ConnectionError("status code: 503")
     with pytest.raises(ConnectionError):
         attach_checksums(file)
 
@@ -143,9 +144,7 @@ def test_flipped_bit_in_a_remote_part_is_refused(bucket, suffix, row_count):
             train_model(bucket.uri)
 
 
-@pytest.mark.parametrize(
-    "status_code", [404, pytest.param(403, marks=expect_known_issue("one denial ends the lookups in its directory"))]
-)
+@pytest.mark.parametrize("status_code", [404, 403])
 def test_corrupt_remote_part_is_refused_after_the_lookup_of_an_absent_checksum_file(bucket, monkeypatch, status_code):
     def answer_head_request(handler):
         return handler.send_error(status_code) if ".part-0.parquet.crc" in handler.path else do_head(handler)
@@ -159,15 +158,25 @@ def test_corrupt_remote_part_is_refused_after_the_lookup_of_an_absent_checksum_f
     monkeypatch.setattr(object_store._Handler, "do_HEAD", answer_head_request)
     intact_file, corrupt_file = find_files(bucket.uri)
     assert open_table(intact_file, DataSettings()).schema.names == ["label"]
-    with suppress(InputError):
-        check_expectation(False, open_table(corrupt_file, DataSettings()).schema.names)
+    with pytest.raises(InputError, match="do not match Hadoop's checksums"):
+        open_table(corrupt_file, DataSettings())
 
 
-def test_denied_lookup_is_not_repeated_for_the_other_parts_of_a_directory():
-    store = Mock(**{"find_file.side_effect": PermissionError("status code: 403")})
-    for path in "bucket/a/part-0.parquet", "bucket/a/part-1.parquet", "bucket/b/part-0.parquet":
-        attach_checksums(Mock(path=path, is_local=False, store=store))
-    assert store.find_file.call_count == 2
+def test_denied_lookups_do_not_renew_the_credentials(bucket, monkeypatch):
+    def answer_head_request(handler):
+        return handler.send_error(403) if ".crc" in handler.path else do_head(handler)
+
+    do_head = object_store._Handler.do_HEAD
+    bucket.put_objects({f"part-{index}.{suffix}": b"content" for index in range(3) for suffix in ("parquet", "csv")})
+    files = find_files(bucket.uri)
+    monkeypatch.setattr(object_store._Handler, "do_HEAD", answer_head_request)
+    with patch.object(botocore.session, "Session", wraps=botocore.session.Session) as create_session:
+        assert list(map(attach_checksums, files)) == list(files)
+        assert not create_session.called
+        with pytest.raises(PermissionError):
+            files[0].store.find_file(files[0].path + ".crc")
+        assert files[0].store.find_file(files[0].path)
+        assert create_session.called
 
 
 @pytest.mark.parametrize("seed", range(100))

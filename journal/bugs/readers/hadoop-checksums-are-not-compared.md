@@ -17,5 +17,6 @@ Opening a remote part takes one more serial request, which overlaps for the smal
 - Without any checksum, a flipped bit of a float gives exactly the file that a writer produces for the other value. No reader can refuse one and accept the other.
 - A store's checksum is computed from the uploaded bytes, so it matches a file that was damaged earlier. It covers the whole object, so it cannot verify the ranges of Parquet's columns.
   A multipart ETag, and the checksums of GCS and Azure, which Arrow does not list, are not used.
-- Without the permission to list, S3 denies the request for an absent `.crc` file, and the client then renews its credentials. So after one denial, a directory's Parquet and Arrow files are not looked up.
-  A case of `test_corrupt_remote_part_is_refused_after_the_lookup_of_an_absent_checksum_file` is an expected failure.
+
+`test_flipped_bit_in_a_parquet_page_is_refused` in `tests/datasets/test_known_issues.py` has an expected failure for the first, and `test_permanent_corruption_is_detected_with_a_sampled_fingerprint`
+in `tests/readers/test_read_faults.py` is one for a manifest of format 1 or 2, which holds no hash of the other bytes.

@@ -43,6 +43,10 @@ class FileStore(ABC):
     def find_file(self, path: str) -> "DataFile | None":
         """Return None if `path` is absent or a directory."""
 
+    def find_optional_file(self, path: str) -> "DataFile | None":
+        """As `find_file`, for a path whose denial is expected even with valid credentials."""
+        return self.find_file(path)
+
     @abstractmethod
     def list_directory(self, path: str) -> Directory:
         """Raise `FileNotFoundError` or `NotADirectoryError` unless `path` is a directory."""

@@ -4,14 +4,12 @@ import errno
 import math
 import posixpath
 import struct
-from collections import deque
 
 from msgspec.structs import replace
 
 from detnewton.errors import InputError
-from detnewton.readers.names import FileFormat
 from detnewton.readers.stores.chunk_checksums import CHECKSUM_BYTES, ChunkChecksums
-from detnewton.readers.stores.data_file import DataFile, FileStore
+from detnewton.readers.stores.data_file import DataFile
 from detnewton.readers.stores.downloads import download_range
 
 _HEADER = struct.Struct(">4sI")
@@ -19,31 +17,25 @@ _HEADER = struct.Struct(">4sI")
 _MAGIC = b"crc\0"
 _MAX_KEY_BYTES = 1024
 """Of an object in S3, Google Cloud Storage and Azure."""
-_denied_directories: deque[tuple[FileStore, str]] = deque(maxlen=256)
-"""Remote ones. Without the permission to list, S3 denies each absent key, and each denial renews the credentials."""
 
 
 def attach_checksums(file: DataFile) -> DataFile:
     """Return a file whose reads are verified, if it has checksums. Raise `InputError` if they are of another size.
 
     A lookup in an object store costs a request, so there it is made only for the files that Hadoop may have named.
-    Once it is denied, it is repeated in that directory only for CSV files, in which nothing else shows a cut.
     A file whose checksums can never be read has none. An I/O error is raised, because a later attempt may read them.
     """
     directory, name = posixpath.split(file.path)
     path = posixpath.join(directory, f".{name}.crc")
     is_part = name.startswith("part-") and len(path.partition("/")[2].encode()) <= _MAX_KEY_BYTES
-    is_denied = file.format is not FileFormat.CSV and (file.store, directory) in _denied_directories.copy()
-    if not (file.is_local or (is_part and not is_denied)):
+    if not (file.is_local or is_part):
         return file
     try:
-        checksum_file = file.store.find_file(path)
+        checksum_file = file.store.find_optional_file(path)
         if checksum_file is None or checksum_file.size < _HEADER.size:
             return file
         magic, chunk_bytes = _HEADER.unpack(b"".join(checksum_file.read_blocks(0, _HEADER.size)))
     except OSError as error:
-        if isinstance(error, PermissionError) and not file.is_local:
-            _denied_directories.append((file.store, directory))
         # The credentials may be limited to the data files, and the longer name may exceed the file system's limit.
         if isinstance(error, PermissionError) or error.errno in (errno.ENAMETOOLONG, errno.ELOOP):
             return file

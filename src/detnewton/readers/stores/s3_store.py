@@ -77,8 +77,15 @@ class _S3Store(FileStore):
         self._lock = threading.Lock()
 
     def find_file(self, path: str) -> DataFile | None:
+        return self._find_object(path, renews_credentials=True)
+
+    def find_optional_file(self, path: str) -> DataFile | None:
+        """Without the permission to list, S3 denies each absent key. A renewal for each would take too long."""
+        return self._find_object(path, renews_credentials=False)
+
+    def _find_object(self, path: str, *, renews_credentials: bool) -> DataFile | None:
         try:
-            with self._use_client() as client:
+            with self._use_client(renews_credentials=renews_credentials) as client:
                 return self._create_file(client.objects.head(key)) if (key := _get_key(path)) else None
         except FileNotFoundError:
             return None
@@ -129,7 +136,7 @@ class _S3Store(FileStore):
         return DataFile(self, f"{self.bucket}/{item['path']}", item["size"], time_ns, file_format, version)
 
     @contextmanager
-    def _use_client(self) -> Iterator[_BucketClients]:
+    def _use_client(self, *, renews_credentials: bool = True) -> Iterator[_BucketClients]:
         """Raise a subclass of `OSError`, with a short message, for each error of the libraries."""
         if _get_first_process_id() != os.getpid():  # obstore's threads do not exist in the child, and it would hang.
             raise ConnectionError("S3 cannot be used in a fork of a process that has used it: use the method 'spawn'")
@@ -146,7 +153,8 @@ class _S3Store(FileStore):
         except (obstore.exceptions.BaseError, OSError) as error:
             cause = _summarize_error(error)
             if re.search(r"status code: 40[13]|ExpiredToken|InvalidToken", cause):
-                self._client = self._credentials = None  # The next request looks for credentials again.
+                if renews_credentials or "Token" in cause:
+                    self._client = self._credentials = None  # The next request looks for credentials again.
                 raise (ExpiredTokenError if "ExpiredToken" in cause else PermissionError)(
                     f"access to bucket {self.bucket} is denied: check the access key and its permissions ({cause})"
                 ) from None
