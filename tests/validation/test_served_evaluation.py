@@ -1,18 +1,23 @@
 """Each retrain reports the metrics of the model in service on its newest snapshot, and the replicas export them."""
 
+from decimal import Decimal
+
 import msgspec
 import numpy as np
+import pyarrow as pa
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 from scipy.special import expit
 
 from detnewton.evaluation.evaluator import evaluate_files
 from detnewton.formats.settings import DataSettings
+from testing.deployment import run_deployment
 from testing.http import send_request
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.metrics import compute_expected_metrics
 from testing.retrains import retrain_hour
 from testing.shards import write_columns
+from testing.tables import run_retrain
 from testing.waiting import wait_until
 from tests.optimizer.datasets import generate_rows
 from tests.validation.campaign_hours import count_read_bytes, generate_columns, write_hour
@@ -76,21 +81,54 @@ def test_omitted_column_that_a_file_lacks_is_missing_there_as_in_evaluate(start_
     assert (actual.log_loss, actual.calibration) == pytest.approx((expected.log_loss, expected.calibration), rel=1e-6)
 
 
-@expect_known_issue("the sampled schemas lack the column, so it counts as having left the files")
-def test_omitted_column_of_only_an_unsampled_file_is_scored_as_in_evaluate(start_cluster, tmp_path):
+def write_hours_with_a_rare_column(directory, shard=""):
+    """Only a small file in the middle has the column `size`."""
     for hour, index in np.ndindex(2, 5):
         generator, row_count = np.random.default_rng((hour, index)), 1000 if index == 3 else 3000
         columns = {"x": generator.normal(size=row_count), "size": generator.integers(3, size=row_count)}
         columns["label"] = generator.logistic(size=row_count) < columns["x"] + (columns["size"] if index == 3 else -2)
         stored = {name: values for name, values in columns.items() if name != "size" or index == 3}
-        write_columns(tmp_path / f"data/hour-{hour}/{index}.parquet", stored)
+        write_columns(directory / f"hour-{hour}" / shard / f"{index}.parquet", stored)
+        (directory / f"hour-{hour}/_SUCCESS").touch()
+
+
+@pytest.mark.parametrize("settings", [{}, {"ids": ["size"]}], ids=["numeric", "ids"])
+def test_omitted_column_of_only_an_unsampled_file_is_scored_as_in_evaluate(start_cluster, tmp_path, settings):
+    write_hours_with_a_rare_column(tmp_path / "data")
     cluster = start_cluster(tmp_path / "data", "--workers=1", replica_count=1)
-    assert retrain_hour(cluster, 0, missing="indicator").state == "published"
+    assert retrain_hour(cluster, 0, missing="indicator", **settings).state == "published"
     expected = evaluate_files(cluster.client.get_model(), str(tmp_path / "data/hour-1"), DataSettings())
     actual = retrain_hour(cluster, 1, features=["x"]).served_evaluation
-    check_expectation(
-        actual.log_loss == pytest.approx(expected.log_loss, rel=1e-6), (actual.log_loss, expected.log_loss)
-    )
+    assert actual.log_loss == pytest.approx(expected.log_loss, rel=1e-6)
+
+
+def test_omitted_column_of_only_an_unsampled_file_is_found_on_a_workers_disk(tmp_path):
+    write_hours_with_a_rare_column(tmp_path / "disk", "east")
+    worker_options = ["--name", "east", "--data-directory", tmp_path / "disk"]
+    with run_deployment(tmp_path, ["--shard=east", "--max-shard-rows=13000"], [worker_options]) as client:
+        model = run_retrain(client, "hour-0", missing="indicator")
+        status = client.wait_for_retrain(client.submit_retrain("hour-1", features=["x"]), timeout_seconds=120)
+    expected = evaluate_files(model, str(tmp_path / "disk/hour-1/east"), DataSettings())
+    assert status.served_evaluation.log_loss == pytest.approx(expected.log_loss, rel=1e-6)
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [{"features": ["x"]}, pytest.param({"ids": ["bid"]}, marks=expect_known_issue("a shared field is matched by key"))],
+    ids=["omitted", "shared"],
+)
+def test_decimal_ids_of_another_scale_are_scored_as_in_training(start_cluster, tmp_path, settings):
+    generator = np.random.default_rng(0)
+    x, indices = generator.normal(size=3000), generator.integers(3, size=3000)
+    columns = {"x": x, "label": generator.logistic(size=3000) < x + 2 * (indices - 1)}
+    for hour in range(2):
+        bids = pa.array([index + Decimal("0.5") for index in indices.tolist()], pa.decimal128(6, hour + 1))
+        write_columns(tmp_path / f"data/hour-{hour}/0.parquet", columns | {"bid": bids})
+    cluster = start_cluster(tmp_path / "data", "--workers=1", replica_count=1)
+    assert retrain_hour(cluster, 0, ids=["bid"]).state == "published"
+    expected_loss = evaluate_files(cluster.client.get_model(), str(tmp_path / "data/hour-0"), DataSettings()).log_loss
+    loss = retrain_hour(cluster, 1, **settings).served_evaluation.log_loss
+    check_expectation(loss == pytest.approx(expected_loss, rel=1e-6), (loss, expected_loss))
 
 
 def read_gauges(cluster, replica_name):

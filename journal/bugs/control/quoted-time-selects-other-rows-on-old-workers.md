@@ -7,7 +7,7 @@ With `'2027-03-01 07:15:00 UTC'`, it reported intact files as invalid.
 
 **Cause.** The check examined only literals with a cast, but workers convert every quoted literal that is compared with a column of times.
 
-**Fix.** The leader reads the column's type from the snapshot's largest file. If it holds times, the retrain fails while a worker or a relay of that release is connected.
+**Fix.** The leader reads the column's type from the snapshot's largest file, and for a misread literal [from all files](smaller-file-of-times-misleads-old-workers.md). If it holds times, the retrain fails while a worker or a relay of that release is connected.
 
 **Still open.** If the leader cannot read a file, as without a root, only a literal that 0.5.0 would misread counts. For one that it cannot read, its workers still report intact files as invalid.
 Refusing every such literal would also stop `month = '2027-03'` on a column of text. Asking an upgraded worker for the type was not tried.

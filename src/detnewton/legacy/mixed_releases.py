@@ -48,14 +48,19 @@ def list_differing_times(settings: DataSettings) -> list[tuple[str, str]]:
     return sorted((column, text) for column, text in pairs if _parse_time(text) and not _is_same_time(text))
 
 
-def describe_column_conflict(settings: DataSettings, time_columns: Collection[str] | None) -> str | None:
+def list_misread_columns(settings: DataSettings) -> set[str]:
+    """Return the columns for which release 0.5.0 selects other rows without an error, if they hold times."""
+    return {column for column, text in list_differing_times(settings) if _parse_old_time(text)}
+
+
+def describe_column_conflict(settings: DataSettings, time_columns: Collection[str], is_complete: bool) -> str | None:
     """Return why a worker of release 0.5.0 would select other rows, or refuse intact files.
 
-    `time_columns` is None if the types are unknown. Text columns are far more likely then, as in `month = '2027-03'`,
-    so only a literal counts that such a worker would misread without an error.
+    Unless `is_complete`, a file may store another column as times. Text is far more likely, as in `month = '2027-03'`,
+    so for those only a literal counts that such a worker would misread without an error.
     """
     for column, text in list_differing_times(settings):
-        if _parse_old_time(text) if time_columns is None else column in time_columns:
+        if column in time_columns or (not is_complete and _parse_old_time(text)):
             return _describe_time(text)
     return None
 

@@ -129,15 +129,30 @@ async def test_quoted_time_is_a_conflict_only_for_a_column_of_times(tmp_path, mo
     check_expectation(bool(conflict) == expected, conflict)
 
 
-@expect_known_issue("only the largest file's schema is read")
-async def test_quoted_time_is_a_conflict_if_only_a_smaller_file_stores_times(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("path", "cells", "expected"),
+    [
+        ("hour-2/small.parquet", {"ts": [datetime(2027, 3, 1)]}, True),
+        ("hour-1/small.parquet", {"ts": [datetime(2027, 3, 1)]}, True),
+        ("hour-2/small.parquet", {"ts": ["2027-03-01"]}, False),
+        ("hour-1/small.parquet", {"other": [datetime(2027, 3, 1)]}, False),
+        ("hour-2/small.parquet", None, True),
+    ],
+    ids=["times", "times_in_an_older_hour", "text", "absent_column", "unreadable"],
+)
+async def test_quoted_time_is_a_conflict_if_any_file_may_store_times(tmp_path, monkeypatch, path, cells, expected):
     monkeypatch.setattr(release_conflicts, "SCHEMA_TIMEOUT_SECONDS", 60)
-    write_columns(tmp_path / "hour-1/small.parquet", {"ts": [datetime(2027, 3, 1)], "label": [1]})
     texts = [f"2027-03-01 07:{index // 60:02}:{index % 60:02}" for index in range(3600)]
-    write_columns(tmp_path / "hour-1/large.parquet", {"ts": texts, "label": [1] * len(texts)})
-    (tmp_path / "hour-1/_SUCCESS").touch()
-    spec = RetrainSpec(snapshot="hour-1", manifest=[], settings=TrainingSettings(where="ts >= '2027-03-01T07-15'"))
+    for snapshot in "hour-1", "hour-2":
+        write_columns(tmp_path / snapshot / "large.parquet", {"ts": texts, "label": [1] * len(texts)})
+        (tmp_path / snapshot / "_SUCCESS").touch()
+    if cells is None:
+        (tmp_path / path).write_bytes(b"corrupt")
+    else:
+        write_columns(tmp_path / path, cells | {"label": [1]})
+    settings = TrainingSettings(where="ts >= '2027-03-01T07-15'", window=2)
+    spec = RetrainSpec(snapshot="hour-2", manifest=[], settings=settings)
     listing = list_window(SnapshotSettings(root=str(tmp_path)), spec)
+    assert len(listing.snapshots) == 2
     files = Mock(listing=listing, locate_file=partial(locate_file, listing.location))
-    conflict = await release_conflicts.find_release_conflict(spec, files)
-    check_expectation(conflict, conflict)
+    assert bool(await release_conflicts.find_release_conflict(spec, files)) == expected

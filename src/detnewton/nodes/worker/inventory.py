@@ -25,6 +25,7 @@ from detnewton.formats.file_summaries import is_placeholder_time
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split
 from detnewton.loading.feature_names import find_feature_names, merge_id_columns, select_schema_files
+from detnewton.loading.schema_search import find_unsampled_names
 from detnewton.loading.split_reader import read_feature_names
 from detnewton.model.id_types import StoredIdColumn
 from detnewton.numerics.parallel import map_in_threads
@@ -34,6 +35,8 @@ from detnewton.training.scheduler.messages import FileInventory
 
 _LISTING_THREAD_COUNT = 8
 _SCHEMA_PATH_COUNT = 3
+_SEARCH_TIMEOUT_SECONDS = 5.0
+"""For `Assignment.searched_names`. The leader does not wait long for an inventory."""
 
 
 @dataclass(frozen=True)
@@ -147,6 +150,13 @@ class Storage:
             try:
                 selected = select_schema_files(files, lambda file: file.size, assignment.data_settings)
                 names, listing.unselected_names, id_columns = find_feature_names(selected, assignment.data_settings)
+                listing.unselected_names += find_unsampled_names(
+                    files,
+                    assignment.data_settings,
+                    assignment.searched_names,
+                    names + listing.unselected_names,
+                    _SEARCH_TIMEOUT_SECONDS,
+                )
                 older_files = [
                     max(item.files.values(), key=lambda file: file.size).count_reads(self.count_bytes)
                     for item in listing.snapshots.values()

@@ -109,6 +109,11 @@ class RetrainStart:
     """With a `checkpoint`, the one that `previous_checkpoint` names, in case the retrain starts again."""
     thread_count: int = 1
 
+    def list_optional_served_names(self) -> list[str]:
+        """Return the columns that the model in service needs in only some files of a snapshot."""
+        model = None if self.review_context.is_independent else self.published_model
+        return model.encoding.list_input_names() if model and model.encoding and model.encoding.allows_missing else []
+
 
 class RetrainMachine:
     """One retrain under one leader epoch. `now` is monotonic seconds. Not thread-safe.
@@ -148,6 +153,7 @@ class RetrainMachine:
             change_digests=[c.change_digests if c.is_listed else {} for c in catalogs],
             has_declared_files=catalogs[0].has_declared_files,
             needs_feature_names=start.window.feature_names is None,
+            searched_names=start.list_optional_served_names() if start.window.feature_names is None else [],
             report_seconds=max(timing.suspicion_factor * PROGRESS_INTERVAL_SECONDS, worker_count / _REPORTS_PER_SECOND),
             suspicion_factor=timing.suspicion_factor,
             sampled_fingerprint_snapshots=[c.snapshot for c in catalogs if c.has_sampled_fingerprints],

@@ -84,6 +84,8 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """Those with `Catalog.has_expected_fingerprints`. A copy of them is hashed only when it is loaded."""
     has_local_steps: bool = True
     """Whether workers may be asked for their own Newton steps, for which they reserve more matrices."""
+    searched_names: list[str] = []
+    """With `needs_feature_names`: columns that `Inventory.unselected_names` includes if any of the files has them."""
 
 
 class Columns(msgspec.Struct, frozen=True, array_like=True):

@@ -20,6 +20,7 @@ from detnewton.formats.settings import TimingSettings
 from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
 from detnewton.nodes.coordinator.retrains.release_conflicts import find_release_conflict
+from detnewton.nodes.coordinator.retrains.served_columns import add_unsampled_columns
 from detnewton.nodes.transport.hub import Hub
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.training.retrain.commit import CommitDraft
@@ -126,6 +127,9 @@ class MachineDriver:
 
         self.add_event(add_member)
 
+    def _has_old_workers(self) -> bool:
+        return any(worker.has_old_release for worker in self._hub.get_workers())
+
     def _find_release_error(self) -> InputError | None:
         """A node that cannot decode an assignment closes its connection, and so takes part in no retrain."""
         workers = self._hub.get_workers() if self._release_conflict else []
@@ -174,9 +178,9 @@ class MachineDriver:
             if not start.table_blobs:  # A resumed retrain adopts the tables of its own checkpoint.
                 adopt_table = partial(self._planner.adopt_table, snapshot.catalog, settings, table, worker_count)
                 await asyncio.get_running_loop().run_in_executor(_EXECUTOR, adopt_table)
-        self._release_conflict = await find_release_conflict(start.spec, files)
-        start = dataclasses.replace(start, priority=self._priority)
-        if any(worker.has_old_release for worker in self._hub.get_workers()):  # Its inventory may follow the plan.
+        self._release_conflict = await find_release_conflict(start.spec, files, self._has_old_workers())
+        start = dataclasses.replace(await add_unsampled_columns(start, files), priority=self._priority)
+        if self._has_old_workers():  # Its inventory may follow the plan.
             start = dataclasses.replace(start, window=replace(start.window, supports_id_types=False))
         arguments = start, self._timing, self._planner, len(self._hub.get_workers()), time.monotonic()
         machine = await asyncio.get_running_loop().run_in_executor(_EXECUTOR, machine_type, *arguments)
