@@ -140,3 +140,12 @@ def test_text_file_does_not_merge_packed_ids_that_spell_padded_text(tmp_path):
     write_files(tmp_path / "data", {f"{index}.parquet": encode_table(rows) for index, rows in enumerate(tables)})
     id_count = len(train_model(tmp_path, tmp_path / "data", "--ids", "ad").get_id_arrays()["ad"][0])
     check_expectation(id_count == 4, id_count)
+
+
+@expect_known_issue("the files equal those of several writers of one flag")
+def test_file_of_booleans_does_not_merge_text_ids_that_spell_a_boolean(tmp_path):
+    columns = pa.array(["y", "t", "ab"] * 100), pa.array([False] * 30)
+    tables = (pa.table({"ad": cells, "label": np.arange(len(cells)) % 2}) for cells in columns)
+    write_files(tmp_path / "data", {f"{index}.parquet": encode_table(rows) for index, rows in enumerate(tables)})
+    id_count = len(train_model(tmp_path, tmp_path / "data", "--ids", "ad").get_id_arrays()["ad"][0])
+    check_expectation(id_count == 4, id_count)

@@ -10,6 +10,8 @@ import pytest
 
 from detnewton import Model
 from detnewton.errors import InputError
+from detnewton.evaluation.evaluator import evaluate_files
+from detnewton.formats.settings import DataSettings
 from detnewton.model.encoding import CategoryType, Encoding, InputColumn
 from testing.exports import load_onnx, load_skops
 from testing.known_issues import check_expectation, expect_known_issue
@@ -32,6 +34,46 @@ def test_id_model_of_release_0_5_scores_a_uuid_as_text_or_refuses_it():
     with suppress(InputError):
         margins = model.compute_margins(row | {"uuid": str(value)})
         check_expectation(margins == expected, (margins, expected))
+
+
+@expect_known_issue("training has added the rows of both ids to one coefficient")
+def test_id_model_of_release_0_5_distinguishes_binary_ids_or_refuses_them():
+    model = Model.load(write_stored_models.OUTPUT_DIRECTORY / "binary_ids.json")
+    with suppress(InputError):
+        coefficients = [model.find_id_coefficient("packed", value.to_bytes(8, "big")) for value in (1, 256)]
+        check_expectation(coefficients[0] != coefficients[1], coefficients)
+
+
+@expect_known_issue("a stored model keeps the keys of its release")
+def test_id_model_of_release_0_5_scores_a_crossed_boolean_as_an_integer_or_refuses_it():
+    model = Model.load(write_stored_models.OUTPUT_DIRECTORY / "crosses.json")
+    row = {name: column[0].as_py() for name, column in write_stored_models.COLUMNS.items()}
+    expected = model.compute_margins(row | {"flag": True})
+    with suppress(InputError):
+        margins = model.compute_margins(row | {"flag": 1})
+        check_expectation(margins == expected, (margins, expected))
+
+
+@expect_known_issue("a stored model keeps the keys of its release")
+def test_id_model_of_release_0_5_scores_a_list_in_csv_text_or_refuses_it(tmp_path):
+    model = Model.load(write_stored_models.OUTPUT_DIRECTORY / "crosses.json")
+    rows = write_stored_models.build_training_table().select(["text", "flag", "count", "ad", "tags", "label"])
+    pq.write_table(rows, tmp_path / "rows.parquet")
+    rows.to_pandas().to_csv(tmp_path / "rows.csv", index=False)
+    expected_loss = evaluate_files(model, str(tmp_path / "rows.parquet"), DataSettings()).log_loss
+    with suppress(InputError):
+        loss = evaluate_files(model, str(tmp_path / "rows.csv"), DataSettings()).log_loss
+        check_expectation(loss == pytest.approx(expected_loss), (loss, expected_loss))
+
+
+@expect_known_issue("the file equals one with the single id 123456792")
+def test_ids_that_their_writer_rounded_stay_distinct_or_are_refused(tmp_path):
+    ads = np.float32([123456789, 123456792] * 30)
+    lines = (f"{ad:.0f},{index % 7},{index % 2}\n" for index, ad in enumerate(ads))
+    (tmp_path / "rows.csv").write_text("ad,x,label\n" + "".join(lines))
+    with suppress(InputError):
+        id_count = len(train_model(tmp_path, ids=("ad",)).get_id_arrays()["ad"][0])
+        check_expectation(id_count == 2, id_count)
 
 
 @expect_known_issue("a model of release 0.4.0 does not state the type of its categories")

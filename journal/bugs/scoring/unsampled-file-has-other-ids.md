@@ -9,6 +9,7 @@
   `text_or_binary`, `text_or_boolean` or `text_or_uuid`, in which each cell chooses its rule.
 - **Not built:** refusing the file, because mixed types are ordinary after a change of the producer; and reading every schema on the leader, which takes a request for each remote file.
 - **No fix:** beside a file of booleans, the texts `y`, `t` and `1` are one id. The files equal those of three writers of one flag.
+  `test_file_of_booleans_does_not_merge_text_ids_that_spell_a_boolean` is an expected failure.
 - **Test:** `test_file_outside_the_sampled_schemas_has_the_ids_of_the_others` and `test_type_of_an_older_snapshot_applies_to_the_window` in `tests/ids/test_window_types.py`.
 - **Cost:** Each retrain whose window has such an unsampled file loads the window twice. A mixed type has format version 6, and its fields start cold when the type changes.
   Text under `text_or_boolean` and `text_or_uuid` passes through Python once for each distinct cell. Time was not measured.
