@@ -15,6 +15,8 @@ _STANDARD_CONTENT = r'(?:[^"]|"")*'
 _BACKSLASH_CONTENT = r'(?:[^"\\]|\\.|"")*'
 _LITERAL_BACKSLASH = re.compile(rb"\\(?![Ntnr0Z'])")
 """A writer that escapes backslashes leaves a single one only for a null, a control character or an apostrophe."""
+_TSV_ESCAPES = {"t": "\t", "n": "\n", "r": "\r", "0": "\0", "b": "\b", "f": "\f", "v": "\v", "'": "'"}
+"""Of ClickHouse, PostgreSQL and MySQL, by the character after the backslash. They apply only between tabs."""
 
 
 class Quoting(enum.Enum):
@@ -41,7 +43,7 @@ class FileQuoting(NamedTuple):
     quoting: Quoting
     """Each row is parsed with it first."""
     has_ambiguous_pairs: bool = False
-    """Two backslashes that `quoting` keeps may also be one that is escaped."""
+    """Two backslashes that `quoting` keeps may also be one that is escaped. So may the `\\t` of a TSV file."""
 
 
 STATED_QUOTINGS = {"none": Quoting.STANDARD, "quoted": Quoting.BACKSLASH, "all": Quoting.ESCAPED_DELIMITERS}
@@ -79,12 +81,18 @@ def parse_row(text: str, start: int, stop: int, header: CsvHeader, quoting: Quot
     while len(fields) < len(header.names) and (match := field_pattern.match(text, start, stop)):
         quoted, unquoted, terminator = match.groups("")
         if quoting is Quoting.ESCAPED_DELIMITERS:
-            unquoted = re.sub(rf'\\(["\\{re.escape(header.delimiter)}\r\n])', r"\1", unquoted)
+            unquoted = _remove_escapes(unquoted, header.delimiter)
         fields.append((quoted and escape_pattern.sub(r"\1", quoted)) + unquoted)
         start = match.end()
         if terminator != header.delimiter:
             return (fields, start) if len(fields) == len(header.names) else None
     return None
+
+
+def _remove_escapes(field: str, delimiter: str) -> str:
+    escapes = _TSV_ESCAPES if delimiter == "\t" else {}
+    pattern = rf'\\(["\\{re.escape(delimiter)}\r\n{"".join(escapes)}])'
+    return re.sub(pattern, lambda match: escapes.get(match[1], match[1]), field)
 
 
 class TextBlock(NamedTuple):

@@ -107,6 +107,8 @@ def _parse_block(
         table = _parse_rows(text, header, names)
         if has_ambiguous_pairs:
             _check_backslash_pairs(table, header, line_numbers, first)
+            if header.delimiter == "\t" and first is Quoting.STANDARD:
+                _check_tsv_escapes(table, line_numbers)
         return table.append_column(LINE_COLUMN, lines), block.first_line + stop_line
 
     with suppress(pa.ArrowInvalid, _FieldCountError):
@@ -132,6 +134,16 @@ def _check_backslash_pairs(table: pa.Table, header: CsvHeader, line_numbers: np.
             raise AmbiguousEscapeError(
                 f"the two backslashes in column {name!r} on line {line_numbers[indexes[0].as_py()]} are either "
                 f"{readings}: state the option, or exclude the column"
+            )
+
+
+def _check_tsv_escapes(table: pa.Table, line_numbers: np.ndarray) -> None:
+    for name, column in zip(table.column_names, table.columns, strict=True):
+        if len(indexes := pc.indices_nonzero(pc.match_substring_regex(column.cast(pa.binary()), r"\\[tnr0']"))):
+            raise AmbiguousEscapeError(
+                f"the backslash in column {name!r} on line {line_numbers[indexes[0].as_py()]} is either an escape, as "
+                "ClickHouse, PostgreSQL and MySQL write it (--escapes all), or text (--escapes none): state the "
+                "option, or exclude the column"
             )
 
 
@@ -184,6 +196,8 @@ class _Block:
         return TextBlock(self._content, int(self.offsets[self.line_count]), self.offsets[indexes.to_pylist()].tolist())
 
     def may_have_escapes(self) -> bool:
+        if self._delimiter == "\t":
+            return bool(re.search(rb"\\(?!N)", self._content))
         return bool(re.search(rf'\\["\\{re.escape(self._delimiter)}\r\n]'.encode(), self._content))
 
     def find_backslash_lines(self) -> list[int]:
