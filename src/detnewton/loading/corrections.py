@@ -69,7 +69,9 @@ def _compute_id_margins(span: RowSpan, term: IdTerm) -> np.ndarray:
             return part
         return build_scored_entries(part, *compute_item_keys([part], COMPILED_HASHER))
 
-    columns = [join_entries(list(map(hash_part, read_id_parts(span, column)))) for column in term.field.columns]
+    columns = [
+        join_entries(list(map(hash_part, read_id_parts(span, column, is_scored=True)))) for column in term.field.columns
+    ]
     entries = reduce(cross_entries, columns)
     search = partial(IdTable(term.content, [term.id_count]).find_coefficients, field_indices=np.zeros(1, int))
     products = search(entries.keys).astype(np.float64) * (1.0 if entries.values is None else entries.values)

@@ -1,11 +1,13 @@
 """Reads the columns of id fields from a span, for training and for `predict`."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from decimal import Decimal
 
 import pyarrow as pa
 
 from detnewton.errors import CellError
 from detnewton.model.arrow_arrays import mask_column
+from detnewton.model.cell_text import list_decimals
 from detnewton.model.encoding import IdColumn, IdField, list_id_columns
 from detnewton.model.id_types import IdType, StoredIdColumn, merge_id_types
 from detnewton.model.ids.arrow_cells import choose_id_type
@@ -13,11 +15,18 @@ from detnewton.model.ids.cells import IdCells
 from detnewton.model.ids.fields import FieldEntries, convert_id_column
 from detnewton.readers import cells
 from detnewton.readers.csv.header import ENCODING_ADVICE
+from detnewton.readers.file_context import TEXT_TYPES, TextFormat, convert_to_text
 from detnewton.readers.table_file import RowSpan, TableFile, read_column_parts
 
+_EXPONENT_FORM = r"[0-9]{1,40}(?:[.,][0-9]{1,40})?[eE]\+[0-9]{2}"
+"""As C's `printf` writes a float of at least 1. Without the sign, 12e45 is a hexadecimal hash."""
 
-def read_id_parts(span: RowSpan, column: IdColumn) -> Iterator[IdCells | FieldEntries]:
-    """Yield `convert_id_column` of consecutive rows. The cells of unselected rows are null."""
+
+def read_id_parts(span: RowSpan, column: IdColumn, is_scored: bool = False) -> Iterator[IdCells | FieldEntries]:
+    """Yield `convert_id_column` of consecutive rows. The cells of unselected rows are null.
+
+    With `is_scored`, the `number_items` of a CSV file are the integers that it spells as floats.
+    """
     for name, part, stored in read_column_parts(span, [column.name]):
         if (is_selected := part.is_selected) is not None:
             stored = mask_column(stored, is_selected)
@@ -28,9 +37,31 @@ def read_id_parts(span: RowSpan, column: IdColumn) -> Iterator[IdCells | FieldEn
                 _check_utf8(stored)
                 if column.is_list and column.id_type:
                     _check_no_written_list(stored)
-            yield convert_id_column(column, stored)
+            converted = convert_id_column(column, stored)
+            if is_scored and part.text_source and isinstance(converted, IdCells):
+                converted.number_items = _parse_float_integers(stored, part.get_context().text_format)
+            yield converted
         except CellError as error:
             raise cells.describe_cell(name, part, error.row_index, str(error)) from None
+
+
+def _parse_float_integers(column: pa.ChunkedArray, text_format: TextFormat) -> list[int | None]:
+    """Return the integer of each cell such as 117,0 or 1.17e+02, or an empty list if there is no such cell.
+
+    A data frame holds integers with a null as floats. Beside decimal points, 117,0 is a pair of codes.
+    """
+    import pyarrow.compute as pc
+
+    if column.type not in TEXT_TYPES:
+        return []
+    has_comma = text_format.decimal == "," or ["."] not in map(list_decimals, text_format.evidence.values())
+    pattern = rf"^ *-?(?:{_EXPONENT_FORM}{'|[0-9]{1,40},00?' if has_comma else ''}) *$"
+    if not pc.any(is_float := pc.match_substring_regex(column, pattern)).as_py():
+        return []
+    texts = pc.if_else(is_float, convert_to_text(column), None).to_pylist()
+    numbers = {text: Decimal(text.replace(",", ".")) for text in set(texts) if text}
+    integers = {text: int(number) for text, number in numbers.items() if number == int(number)}
+    return list(map(integers.get, texts))
 
 
 def list_stored_id_columns(table: TableFile, fields: Sequence[IdField]) -> list[StoredIdColumn]:

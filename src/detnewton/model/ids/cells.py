@@ -61,8 +61,8 @@ class IdCells:
     """Some cell was a number, so it has lost any leading zeros."""
     rule: IdentityRule | None = None
     """For texts. None stands for the rule of a column without an `id_type`."""
-    decimal_items: Sequence[Any] = ()
-    """The cells of `items`, if one of them is a `Decimal`."""
+    number_items: Sequence[Any] = ()
+    """Empty, or a value for each of `items`. Scoring looks up an unseen item as its value if that is a number."""
 
 
 def convert_cells(values: Any, id_type: IdType | None = None) -> IdCells:
@@ -160,8 +160,8 @@ def _convert_objects(id_type: IdType | None, cells: list[Any]) -> IdCells:
     has_numbers = any(
         part and not isinstance(cell, str | bytes | UUID) for cell, part in zip(cells, parts, strict=True)
     )
-    decimal_items = cells if any(issubclass(cell_type, Decimal) for cell_type in types) else ()
-    return IdCells(_pack_parts(parts), has_numbers=has_numbers, decimal_items=decimal_items)
+    number_items = cells if any(issubclass(cell_type, Decimal) for cell_type in types) else ()
+    return IdCells(_pack_parts(parts), has_numbers=has_numbers, number_items=number_items)
 
 
 def _encode_cell(id_type: IdType | None, index: int, cell: Any) -> bytes:

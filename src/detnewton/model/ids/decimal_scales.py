@@ -1,6 +1,7 @@
 """Finds the coefficient of a decimal that was trained in another scale, such as 0.5 for 0.50.
 
 A key is the hash of a decimal's digits, and a model does not store the scale. So each scale is looked up.
+An integer that a CSV file spells as a float has one scale.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -22,15 +23,17 @@ FindCoefficients = Callable[[np.ndarray], np.ndarray]
 
 
 def build_scored_entries(cells: IdCells, item_keys: np.ndarray) -> FieldEntries:
-    """Return the entries of `cells` with their `fractions`."""
+    """Return the entries of `cells` with their `number_texts`."""
     keys = expand_items(cells, item_keys)
-    if not any(fractions := list(map(_format_fraction, cells.decimal_items))):
+    if not any(number_texts := list(map(_format_number, cells.number_items))):
         return FieldEntries(keys, cells.offsets)
-    return FieldEntries(keys, cells.offsets, fractions=expand_items(cells, np.array(fractions, object)))
+    return FieldEntries(keys, cells.offsets, number_texts=expand_items(cells, np.array(number_texts, object)))
 
 
-def _format_fraction(cell: Any) -> str | None:
-    """An integer has one key in every scale."""
+def _format_number(cell: Any) -> str | None:
+    """A decimal that is an integer has one key in every scale."""
+    if type(cell) is int:
+        return str(cell)
     if not (isinstance(cell, Decimal) and cell.is_finite() and cell != cell.to_integral_value()):
         return None
     text = f"{cell:f}".rstrip("0")
@@ -42,12 +45,14 @@ def compute_rescaled_margins(
 ) -> np.ndarray:
     """Return each row's sum over the ids that are unseen in their own scale. `parts` are the field's columns."""
     margins = np.zeros(parts[0].row_count)
-    if all(part.fractions is None for part in parts):
+    if all(part.number_texts is None for part in parts):
         return margins
     for row_indices, columns in _iterate_aligned_entries(parts):
         keys = cross_keys(columns[0].keys, columns[1].keys) if len(columns) > 1 else columns[0].keys
-        has_fraction = np.any([item.fractions.astype(bool) for item in columns if item.fractions is not None], axis=0)
-        unseen = np.flatnonzero(has_fraction & (find_coefficients(keys) == 0))
+        has_number = np.any(
+            [item.number_texts.astype(bool) for item in columns if item.number_texts is not None], axis=0
+        )
+        unseen = np.flatnonzero(has_number & (find_coefficients(keys) == 0))
         for start in range(0, len(unseen), _BLOCK_ENTRY_COUNT):
             indices = unseen[start : start + _BLOCK_ENTRY_COUNT]
             scale_keys = [_hash_scales(_take_entries(item, indices), hasher) for item in columns]
@@ -66,21 +71,22 @@ def _iterate_aligned_entries(parts: Sequence[FieldEntries]) -> Iterator[tuple[np
 
 
 def _take_entries(entries: FieldEntries, indices: np.ndarray) -> FieldEntries:
-    fractions = None if entries.fractions is None else entries.fractions[indices]
-    return FieldEntries(entries.keys[indices], fractions=fractions)
+    number_texts = None if entries.number_texts is None else entries.number_texts[indices]
+    return FieldEntries(entries.keys[indices], number_texts=number_texts)
 
 
 def _hash_scales(entries: FieldEntries, hasher: KeyHasher) -> np.ndarray:
     """Return a row of keys for each scale, from the largest. A scale that is too small repeats the shortest text."""
-    if entries.fractions is None:
+    if entries.number_texts is None:
         return entries.keys[None]
-    keys, indices = np.tile(entries.keys, (_MAX_SCALE, 1)), np.flatnonzero(entries.fractions)
-    if len(indices):
-        distinct = dict[str, int]()
-        inverse = [distinct.setdefault(text, len(distinct)) for text in entries.fractions[indices]]
-        bounds = [(text, text.index(".") + 1) for text in distinct]
-        texts = [text.ljust(start + scale, "0") for scale in range(_MAX_SCALE, 0, -1) for text, start in bounds]
-        keys[:, indices] = hash_identities(texts, hasher).reshape(_MAX_SCALE, -1)[:, inverse]
+    distinct, indices = dict[str, int](), np.flatnonzero(entries.number_texts)
+    inverse = [distinct.setdefault(text, len(distinct)) for text in entries.number_texts[indices]]
+    points = [(text, text.find(".") + 1) for text in distinct]
+    scales = range(_MAX_SCALE if any(start for _, start in points) else 1, 0, -1)
+    keys = np.tile(entries.keys, (len(scales), 1))
+    if distinct:
+        texts = [text.ljust(start and start + scale, "0") for scale in scales for text, start in points]
+        keys[:, indices] = hash_identities(texts, hasher).reshape(len(scales), -1)[:, inverse]
     return keys
 
 

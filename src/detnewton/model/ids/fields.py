@@ -19,8 +19,8 @@ class FieldEntries(NamedTuple):
     keys: np.ndarray
     offsets: np.ndarray | None = None
     values: np.ndarray | None = None
-    fractions: np.ndarray | None = None
-    """Only for scoring: the shortest text of each entry that is a fractional decimal, and a false value for others."""
+    number_texts: np.ndarray | None = None
+    """Only for scoring: the shortest text of each entry's number if that has other spellings, or else a false value."""
 
     @property
     def row_count(self) -> int:
@@ -32,8 +32,8 @@ class FieldEntries(NamedTuple):
     def select_rows(self, start: int, stop: int) -> "FieldEntries":
         entries = slice(start, stop) if self.offsets is None else slice(self.offsets[start], self.offsets[stop])
         offsets = None if self.offsets is None else self.offsets[start : stop + 1] - self.offsets[start]
-        values, fractions = (None if item is None else item[entries] for item in (self.values, self.fractions))
-        return FieldEntries(self.keys[entries], offsets, values, fractions)
+        values, number_texts = (None if item is None else item[entries] for item in (self.values, self.number_texts))
+        return FieldEntries(self.keys[entries], offsets, values, number_texts)
 
     def find_row_indices(self) -> np.ndarray:
         return np.arange(self.row_count).repeat(np.diff(self.get_offsets()))
@@ -91,15 +91,15 @@ def join_entries(parts: Sequence[FieldEntries]) -> FieldEntries:
     if len(parts) == 1:
         return parts[0]
     keys = np.concatenate([part.keys for part in parts])
-    fractions = None
-    if any(part.fractions is not None for part in parts):
-        arrays = [np.full(len(part.keys), None) if part.fractions is None else part.fractions for part in parts]
-        fractions = np.concatenate(arrays)
+    number_texts = None
+    if any(part.number_texts is not None for part in parts):
+        arrays = [np.full(len(part.keys), None) if part.number_texts is None else part.number_texts for part in parts]
+        number_texts = np.concatenate(arrays)
     if all(part.offsets is None for part in parts):
-        return FieldEntries(keys, fractions=fractions)
+        return FieldEntries(keys, number_texts=number_texts)
     offsets = np.concatenate([[0], *(np.diff(part.get_offsets()) for part in parts)]).cumsum()
     if all(part.values is None for part in parts):
-        return FieldEntries(keys, offsets, fractions=fractions)
+        return FieldEntries(keys, offsets, number_texts=number_texts)
     values = [np.ones(len(part.keys), np.float32) if part.values is None else part.values for part in parts]
     return FieldEntries(keys, offsets, np.concatenate(values))
 

@@ -86,7 +86,7 @@ class IdScorer:
         hasher, kernel = self._choose_functions(len(margins))
         for index, sources in enumerate(self._column_indices):
             parts = [columns[source] for source in sources]
-            if parts[0].fractions is not None or parts[-1].fractions is not None:
+            if parts[0].number_texts is not None or parts[-1].number_texts is not None:
                 search = partial(table.find_coefficients, field_indices=np.array([index]), search_kernel=kernel)
                 margins += compute_rescaled_margins(parts, search, hasher)
             if all(part.offsets is None for part in parts):

@@ -1,0 +1,11 @@
+# Integer ids that a CSV writer spelled as floats scored as unseen (open in training)
+
+- **Found by:** a model that wrote none of the code, testing clients and connectors.
+- **Symptom:** A data frame holds integer ids with a null as floats. pandas with a decimal comma wrote `117,0`, and Arrow `2.3456789029e+10`. Scores differed from those of the Parquet file by up to 0.30, without an error.
+- **Cause:** Ids have the identity of text, whose only float spelling is `117.0`. A model does not record that its ids were integers.
+- **Fix:** When a CSV file is scored, such a cell that is unseen is looked up as its integer, like [a decimal of another scale](widened-decimal-hides-trained-ids.md). A trained spelling keeps its coefficient.
+  The exponent must have a sign, and `117,0` counts only if no column's first rows show a decimal point, or with `--decimal ,`.
+- **Test:** `tests/ids/test_float_spellings.py`.
+- **Cost:** One pattern match for each id cell of a scored CSV file, and a pass through Python for a column with such cells. Not measured. For a model of text ids, the unseen CSV cell `3,0` can now match `3`.
+- **Open, not tried:** Training still hashes the text, so a model of such a file scores the integers as unseen, and so do the gate and `served_evaluation` for a field that the retrain shares.
+  Other keys in training would need a new `id_type`. `test_model_of_a_csv_file_with_decimal_commas_scores_integers` is an expected failure.
