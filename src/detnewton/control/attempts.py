@@ -133,7 +133,7 @@ def record_listing(draft: StateDraft, command: commands.RecordListing) -> None:
         files
         and isinstance(listing, FileSet)
         and files.snapshot_key == listing.snapshot_key
-        and files.digest != listing.digest
+        and files.window_keys != listing.window_keys
     ):
         retrain = draft.update_attempt(retrain.id, follows_older_change=True)
     if isinstance(listing, FileSet) or not retrain.is_runnable:  # Otherwise a later listing has succeeded.

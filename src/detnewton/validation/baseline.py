@@ -59,7 +59,7 @@ class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_default
     traffic: list[SnapshotStatistics] = []
     """In the order of acceptance."""
     accepted_keys: list[str] = []
-    """Of the snapshots whose traffic is accepted with all of their rows; see `compute_review_key`."""
+    """Of the snapshots whose traffic is accepted with all of their rows; see `compute_content_key`."""
     effective_click_counts: list[float] = []
     """The volumes that the recent published models were trained on."""
     feature_names: list[str] = []

@@ -64,14 +64,15 @@ def has_content_key(catalog: Catalog) -> bool:
     return all(shard.fingerprint or shard.file_fingerprints for shard in catalog.shards)
 
 
-def compute_review_key(catalog: Catalog, settings: TrainingSettings, fingerprints: WorkerFingerprints) -> str:
+def compute_content_key(catalog: Catalog, settings: TrainingSettings, fingerprints: WorkerFingerprints) -> str:
     """Return `compute_snapshot_key`, extended by the content that only workers have stated, if there is any."""
     key, content = compute_snapshot_key(catalog, settings), compute_content_digest([fingerprints])
     return f"{key}:{content[:16]}" if content else key
 
 
-def get_snapshot_key(review_key: str) -> str:
-    return review_key.partition(":")[0]
+def get_snapshot_key(key: str) -> str:
+    """Return the `compute_snapshot_key` that `key` extends."""
+    return key.partition(":")[0]
 
 
 def compute_settings_digest(settings: TrainingSettings) -> str:

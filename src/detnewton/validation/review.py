@@ -1,15 +1,17 @@
 """One retrain's state in judging its snapshots: what it asks of the workers, and the sums that have arrived."""
 
 from collections import defaultdict
+from collections.abc import Sequence
 
 import msgspec
 from msgspec.structs import replace
 
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.pattern_derivation import derive_pattern
 from detnewton.formats.reports import FailedCheck
 from detnewton.formats.settings import RetrainSpec, TrainingSettings
-from detnewton.formats.snapshot_pattern import find_last_period, is_wrapping
+from detnewton.formats.snapshot_pattern import find_last_period, is_wrapping, parse_logical_time
 from detnewton.model.encoding import Encoding, group_feature_names
 from detnewton.optimizer.responses import Response, get_part_key
 from detnewton.optimizer.statistics.column_modes import ColumnModes, combine_modes
@@ -24,7 +26,7 @@ from detnewton.optimizer.statistics.snapshot_sums import (
 )
 from detnewton.optimizer.update import Update
 from detnewton.validation.baseline import Baseline
-from detnewton.validation.ledger import compute_snapshot_key
+from detnewton.validation.ledger import compute_snapshot_key, has_content_key
 from detnewton.validation.named_table import NamedTable
 from detnewton.validation.served_model import InputChange
 from detnewton.validation.units import ColumnScales, DeviationChange
@@ -78,7 +80,9 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
     """That of the model in service. Once the retrain has converged, the one that its publication establishes."""
     snapshots: list[str]
     keys: list[str]
-    """See `compute_review_key`. Each round updates them, because workers state their content during the retrain."""
+    """See `_compute_keys`."""
+    content_keys: list[str] = []
+    """See `compute_content_key`. Each round updates them, because workers state their content during the retrain."""
     logical_times: dict[int, int] = {}
     """The newest snapshot's, if it has one, and those of the older ones if their names recur."""
     snapshot_ages: tuple[int, ...] = ()
@@ -110,9 +114,12 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
             self._list_ages(set(self.baseline.compatible_keys)) if settings.window > 1 else [],
         )
 
-    def needs_further_sums(self, keys: list[str], settings: TrainingSettings) -> bool:
-        """Return whether `keys` withdraw the acceptance of a snapshot, whose sums the rounds have not asked for."""
-        old, new = self.build_query(settings), replace(self, keys=keys).build_query(settings)
+    def get_content_keys(self) -> list[str]:
+        return self.content_keys or self.keys
+
+    def needs_further_sums(self, content_keys: list[str], settings: TrainingSettings) -> bool:
+        """Return whether `content_keys` withdraw the acceptance of a snapshot, whose sums no round has asked for."""
+        old, new = self.build_query(settings), replace(self, content_keys=content_keys).build_query(settings)
         return not (set(new.score_ages) <= set(old.score_ages) and set(new.column_ages) <= set(old.column_ages))
 
     def find_shared_ages(self) -> set[int]:
@@ -135,7 +142,7 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
         return matches
 
     def _list_ages(self, judged_keys: set[str]) -> list[int]:
-        return [age for age, key in enumerate(self.keys) if age == 0 or key not in judged_keys]
+        return [age for age, key in enumerate(self.get_content_keys()) if age == 0 or key not in judged_keys]
 
     def discard_sums(self) -> "Review":
         return replace(self, scores={}, columns={}, modes={}, column_decision=None, losses={}, served_sums=None)
@@ -195,6 +202,22 @@ def _find_logical_times(names: list[str], spec: RetrainSpec) -> dict[int, int]:
     return times
 
 
+def _compute_keys(
+    catalogs: list[Catalog], spec: RetrainSpec, logical_times: dict[int, int], served_keys: list[str]
+) -> list[str]:
+    """Extend `compute_snapshot_key` by the logical time, if the name recurs and the key does not cover the files.
+
+    An older snapshot keeps a key without a time that release 0.5.0 has stored for the model in service.
+    """
+    keys, pattern = [], spec.snapshot_pattern or derive_pattern(spec.snapshot) or ""
+    for age, catalog in enumerate(catalogs):
+        key = compute_snapshot_key(catalog, spec.settings)
+        is_ambiguous = not has_content_key(catalog) and parse_logical_time(pattern, catalog.snapshot) is None
+        has_time = is_ambiguous and age in logical_times and not (age > 0 and key in served_keys)
+        keys.append(f"{key}:{logical_times[age]}" if has_time else key)
+    return keys
+
+
 def start_review(
     catalogs: list[Catalog],
     spec: RetrainSpec,
@@ -203,15 +226,17 @@ def start_review(
     context: ReviewContext,
     input_change: InputChange | None = None,
     served_version: int | None = None,
-    keys: list[str] | None = None,
+    content_keys: Sequence[str] = (),
 ) -> Review:
-    """`feature_names` are in the optimizer's order. `keys` are needed if workers have stated any content."""
+    """`feature_names` are in the optimizer's order. `content_keys` are needed if workers have stated any content."""
     baseline, settings, names = context.baseline, spec.settings, [catalog.snapshot for catalog in catalogs]
     if context.is_independent or baseline.label not in (None, settings.label):
         baseline, input_change, served_version = Baseline(), None, None
     removed_sites = set(baseline.configured_sites).difference(context.configured_sites).union(context.suspended_sites)
     input_columns = sorted(group_feature_names(feature_names, encoding)), settings.missing, settings.categorical
     column_digest = compute_digest(encode_value(input_columns))[:16] if settings.window > 1 else ""
+
+    logical_times = _find_logical_times(names, spec)
 
     def select_columns(scales: list[ColumnScales]) -> list[ColumnScales]:
         return [item.select_columns(baseline.feature_names, feature_names) for item in scales]
@@ -228,8 +253,9 @@ def start_review(
             compatible_keys=baseline.compatible_keys if column_digest == baseline.column_digest else [],
         ),
         snapshots=names,
-        keys=keys or [compute_snapshot_key(catalog, settings) for catalog in catalogs],
-        logical_times=_find_logical_times(names, spec),
+        keys=_compute_keys(catalogs, spec, logical_times, baseline.served.keys),
+        content_keys=list(content_keys),
+        logical_times=logical_times,
         snapshot_ages=spec.snapshot_ages,
         failed_check=context.failed_check,
         is_independent=context.is_independent,

@@ -334,7 +334,7 @@ class _WindowValidator:
 
         A snapshot with excluded splits gets no key, so that their rows are judged in the window that first has them.
         """
-        keys, totals = self._review.keys, self._totals
+        keys, totals = self._review.get_content_keys(), self._totals
         known_keys = {*old_keys, *(keys[age] for age in ages if age in totals and totals[age].is_complete)}
         ordered_keys = dict.fromkeys(key for key in (*keys, *old_keys) if key in known_keys)
         return list(ordered_keys)[: self._settings.window + 2 * RECENT_SNAPSHOT_COUNT]

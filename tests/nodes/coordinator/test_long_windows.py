@@ -172,6 +172,22 @@ async def test_correction_during_the_last_round_is_published(cluster, monkeypatc
     assert corrected_hours == hours
 
 
+async def test_other_change_times_of_the_newest_snapshot_leave_the_restart_for_an_older_one(cluster, monkeypatch):
+    original = MachineDriver.build_commit
+    corrected_hours, build_commit = correct_in_last_rounds(cluster, monkeypatch, [1]), MachineDriver.build_commit
+
+    async def change_mode(driver):
+        [runner] = cluster.leader._runners.values()
+        if runner.retrain.attempt_ordinal > 1:
+            return await build_commit(driver)
+        (cluster.root / "hour-2/part-0.parquet").chmod(0o600)
+        return await original(driver)
+
+    monkeypatch.setattr(MachineDriver, "build_commit", change_mode)
+    await publish_window(cluster, 2, [2, 1, 0])
+    assert corrected_hours == [1]
+
+
 async def test_rewrites_of_an_older_snapshot_in_every_last_round_do_not_starve_the_retrain(cluster, monkeypatch):
     corrected_hours, term = correct_in_last_rounds(cluster, monkeypatch, [1] * 10), cluster.leader.term
     retrain_id = await submit_snapshot(term, None, "hour-2", window=3, gate=False, warm_start=False)

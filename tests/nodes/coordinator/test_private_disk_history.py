@@ -125,13 +125,14 @@ def test_recurring_name_waits_for_a_new_manifest_and_marker(site):
         assert (status.state, client.get_model(status.version).row_count) == ("published", 2 * (ROW_COUNT + 29))
 
 
-@pytest.mark.parametrize(("is_rewritten", "expected"), [(False, ["hour-04"]), (True, ["hour-05"])])
-def test_window_takes_a_manifest_only_in_its_own_cycle(site, is_rewritten, expected):
+@pytest.mark.parametrize(("seed", "expected"), [(None, ["hour-04"]), (5, ["hour-04"]), (29, ["hour-05"])])
+def test_window_takes_a_manifest_only_in_its_own_cycle(site, seed, expected):
+    """Seed 5 gives the previous day's files a new marker."""
     with site.run_cluster() as client:
         for hour, name in (5, "hour-05"), (28, "hour-04"):
             publish_snapshot(client, site.write_snapshot(name, hour, has_manifest=True), **select_hour(hour))
-        if is_rewritten:
-            site.write_snapshot("hour-05", 29, has_manifest=True)
+        if seed:
+            site.write_snapshot("hour-05", seed, has_manifest=True)
         name = site.write_snapshot("hour-06", 30, has_manifest=True)
         _, model = publish_snapshot(client, name, window=2, **select_hour(30))
     assert model.older_snapshots == expected

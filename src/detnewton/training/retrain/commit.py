@@ -98,7 +98,7 @@ class ClosedRound:
     worker_count: int
     readers: Readers
     responsive_sites: frozenset[str]
-    review_keys: list[str]
+    content_keys: list[str]
     summary_fields: dict[str, Any]
     """Those of the `RoundSummary` that describe the round's course, and not its result."""
 
@@ -189,7 +189,7 @@ class ClosedRound:
         if checkpoint.ids and id_sums and update.gap_bound is not None:
             field_fits = describe_field_fits(checkpoint.ids, vectors, id_sums.field_sums)
         review, violations, report, evaluation = validate_round(
-            replace(checkpoint.review, keys=self.review_keys),
+            replace(checkpoint.review, content_keys=self.content_keys),
             self.round.state,
             self.inputs.responses,
             update,

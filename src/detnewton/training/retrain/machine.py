@@ -66,7 +66,7 @@ from detnewton.training.scheduler.scheduler import Scheduler
 from detnewton.training.scheduler.shard_verification import RootHash
 from detnewton.training.scheduler.split_table import SplitTable
 from detnewton.training.scheduler.suspicion import RequestClock
-from detnewton.validation.ledger import compute_review_key
+from detnewton.validation.ledger import compute_content_key
 from detnewton.validation.review import ReviewContext, start_review
 from detnewton.validation.served_model import ServedModel, build_served_model
 
@@ -482,14 +482,14 @@ class RetrainMachine:
         self._parent, self._round = self._create_parent(checkpoint.feature_names, encoding), None
         return True
 
-    def _compute_review_keys(self) -> list[str]:
+    def _compute_content_keys(self) -> list[str]:
         settings, comparisons = self._start.spec.settings, self._copies.comparisons
-        return [compute_review_key(item.catalog, settings, item.list_worker_fingerprints()) for item in comparisons]
+        return [compute_content_key(item.catalog, settings, item.list_worker_fingerprints()) for item in comparisons]
 
     def _restart_review(self, current: Round) -> bool:
         """Return whether workers have replaced an accepted snapshot's files, so that the retrain starts again."""
         checkpoint, settings = current.parent.checkpoint, self._start.spec.settings
-        if not (checkpoint.review and checkpoint.review.needs_further_sums(self._compute_review_keys(), settings)):
+        if not (checkpoint.review and checkpoint.review.needs_further_sums(self._compute_content_keys(), settings)):
             return False
         self._parent, self._round = self._create_parent(checkpoint.feature_names, checkpoint.encoding), None
         return True
@@ -532,7 +532,7 @@ class RetrainMachine:
                 context,
                 served.change,
                 version,
-                self._compute_review_keys(),
+                self._compute_content_keys(),
             ),
             attempt=start.attempt,
             encoding=encoding,
@@ -607,7 +607,7 @@ class RetrainMachine:
             worker_count=sum(worker.is_usable for worker in self.members.workers.values()),
             readers=supervisor.scheduler.readers,
             responsive_sites=frozenset(worker.site for worker in self.members.workers.values() if worker.is_responsive),
-            review_keys=self._compute_review_keys(),
+            content_keys=self._compute_content_keys(),
             summary_fields=self.members.reporter.summarize_round(supervisor, now),
         )
         counted = supervisor.layout_id, int(supervisor.is_counted.sum())

@@ -265,9 +265,10 @@ def _summarize_snapshot(
     files = zip(snapshot.files.entries, snapshot.files.modification_times_ns, strict=False)
     summaries = summarize_files(logical_time, files)
     if not snapshot.files.entries and has_content_key(snapshot.catalog):
-        # No worker registers files that a manifest identifies, so only their marker dates them.
+        # No worker registers files that a manifest identifies, so they count as one that precedes their marker.
+        keys = (int(snapshot.catalog.digest[:8], 16),)
         for prefix, (time_ns, *_) in marker_identities.items():
-            summaries[prefix.removesuffix("/")] = FileSummary(logical_time, time_ns, time_ns, ())
+            summaries[prefix.removesuffix("/")] = FileSummary(logical_time, 0, time_ns, keys)
     for site, summary in summaries.items():
         if identity := marker_identities.get(f"{site}/", marker_identities.get("")):
             summaries[site] = summary.attach_marker(*identity)
