@@ -6,7 +6,7 @@ Found by a model that wrote none of the code, testing [the fix for lasting objec
 
 **Cause.** The objectors took 8 of the 15 votes.
 
-**Fix.** They are asked besides the 15 voters.
+**Fix.** They were asked besides the 15 voters. That [failed for 15 objectors](objectors-outvote-larger-pool.md), so every worker is now asked.
 
 **Test.** `test_objectors_do_not_displace_the_voters_of_a_grown_pool` in `tests/nodes/coordinator/test_marker_check.py`.
 

@@ -12,7 +12,7 @@ storage that hangs abstains. The handover is unchanged, so [a stale leader](stal
 **Failed attempt.** The check also ran while a retrain waited for its snapshot. Workers answer only under an assignment, so such retrains never started.
 
 **Limits.** If the workers' mounts are stale too, no node has another view. Workers of release 0.5.0 abstain. So do workers that no longer have the
-directory, as a stale worker does not have it yet; they can then contribute only rows that they have preloaded.
+directory, as a stale worker does not have it yet; they can then contribute only rows that they have preloaded. If all abstain, [the replicas decide](abstaining-workers-let-stale-leader-publish.md).
 
 **Test.** `tests/nodes/coordinator/test_marker_check.py`.
 

@@ -1,32 +1,39 @@
 """A snapshot is not published while the workers' mounts lack the marker that the leader's mount shows."""
 
 import asyncio
+import contextlib
 import shutil
 import threading
 from types import SimpleNamespace
 
 import pytest
 
+from detnewton import Client
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.config.deployment import load_config
 from detnewton.datasets.listing import DataLocation
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import RetrainSpec, TrainingSettings
+from detnewton.nodes import marker_votes
 from detnewton.nodes.coordinator.inputs import marker_check
 from detnewton.nodes.coordinator.inputs.marker_check import MarkerCheck
+from detnewton.nodes.coordinator.inputs.peer_markers import PeerMarkerCheck
 from detnewton.nodes.coordinator.inputs.snapshots import IncompleteSnapshotError
 from detnewton.nodes.coordinator.inputs.window import list_window
 from detnewton.nodes.coordinator.process import open_replica
-from detnewton.nodes.worker import listing_requests
+from detnewton.nodes.marker_votes import MarkerVoter
 from detnewton.nodes.worker.inventory import Storage
 from detnewton.nodes.worker.listing_requests import ListingResponder
 from detnewton.readers.errors import DataUnavailableError
 from detnewton.training.retrain.messages import WorkerIdentity
-from testing.commands import run_command
+from testing.commands import COMMAND, run_command
 from testing.deployment import run_node
+from testing.known_issues import check_expectation, expect_known_issue
+from testing.processes import run_process
+from testing.rolling_deployment import reserve_port_pair
 from testing.snapshot_files import write_hour
-from testing.waiting import wait_until_async
+from testing.waiting import wait_until, wait_until_async
 from tests.nodes.coordinator.idle_leader import submit_snapshot
 
 
@@ -36,6 +43,8 @@ class Pool:
     def __init__(self, root, markers=("_SUCCESS",), sites=()):
         self.root, self.sites, self.workers, self.responders = root, sites, [], {}
         self.check, self.silent_names = MarkerCheck(self), set()
+        self.peer_names = []
+        self.check.peers = PeerMarkerCheck(lambda: self.peer_names, self.fetch_votes)
         for directory in (root / "leader" / site / f"hour-{hour}" for site in sites or [""] for hour in (1, 2)):
             directory.mkdir(parents=True)
             for name in (*(f"part-{index}.parquet" for index in range(4)), *markers):
@@ -45,11 +54,22 @@ class Pool:
         site_roots = {site: str(self.root / name / site) for site in self.sites}
         return {"site_roots": site_roots} if site_roots else {"root": str(self.root / name)}
 
-    def add_worker(self, *absent_patterns, site="east", is_private=False, has_old_release=False):
-        identity = WorkerIdentity(f"worker-{len(self.workers)}", site)
-        shutil.copytree(self.root / "leader", mount := self.root / identity.name)
+    def copy_root(self, name, absent_patterns):
+        shutil.copytree(self.root / "leader", mount := self.root / name)
         for path in [path for pattern in absent_patterns for path in mount.glob(pattern)]:
             shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+    def add_peer(self, *absent_patterns):
+        self.peer_names.append(name := f"peer-{len(self.peer_names)}")
+        self.copy_root(name, absent_patterns)
+
+    async def fetch_votes(self, name, request):
+        location = DataLocation(**self.get_roots(name))
+        return {} if name in self.silent_names else await MarkerVoter().collect_votes(location, request)
+
+    def add_worker(self, *absent_patterns, site="east", is_private=False, has_old_release=False):
+        identity = WorkerIdentity(f"worker-{len(self.workers)}", site)
+        self.copy_root(identity.name, absent_patterns)
         storage = Storage(DataLocation(**self.get_roots(identity.name)), identity, "_SUCCESS", is_private)
         self.responders[identity.name] = ListingResponder(storage, self.check.add_report)
         self.workers.append(SimpleNamespace(identity=identity, has_old_release=has_old_release))
@@ -75,7 +95,7 @@ class Pool:
 def long_timeouts(monkeypatch):
     monkeypatch.setattr(marker_check, "ANSWER_TIMEOUT_SECONDS", 60)
     monkeypatch.setattr(marker_check, "STRAGGLER_TIMEOUT_SECONDS", 60)
-    monkeypatch.setattr(listing_requests, "MARKER_TIMEOUT_SECONDS", 60)
+    monkeypatch.setattr(marker_votes, "MARKER_TIMEOUT_SECONDS", 60)
 
 
 MARKER = "hour-2/_SUCCESS"
@@ -188,6 +208,113 @@ async def test_objectors_do_not_displace_the_voters_of_a_grown_pool(tmp_path):
     await pool.check_markers()
 
 
+@pytest.mark.parametrize("stale_count", [15, 20])
+async def test_majority_of_the_whole_pool_decides_on_an_objection(tmp_path, stale_count):
+    pool = Pool(tmp_path)
+    for _ in range(stale_count):
+        pool.add_worker(MARKER)
+    for _ in range(stale_count):
+        with pytest.raises(IncompleteSnapshotError):
+            await pool.check_markers()
+        pool.add_worker()
+    for _ in range(3):
+        await pool.check_markers()
+
+
+@pytest.mark.parametrize("objector_index", range(4))
+async def test_only_worker_that_can_vote_is_asked_outside_the_sample(tmp_path, monkeypatch, objector_index):
+    monkeypatch.setattr(marker_check, "MAX_VOTER_COUNT", 1)
+    pool = Pool(tmp_path)
+    for index in range(4):
+        pool.add_worker(MARKER, is_private=index != objector_index)
+    with pytest.raises(IncompleteSnapshotError, match=f"'worker-{objector_index}'"):
+        await pool.check_markers()
+
+
+async def test_objectors_that_answer_first_do_not_outvote_a_slower_majority(tmp_path, monkeypatch):
+    monkeypatch.setattr(marker_check, "STRAGGLER_TIMEOUT_SECONDS", 0)
+    pool, requests = Pool(tmp_path), []
+    for patterns in ([], [MARKER], [MARKER], []):
+        pool.add_worker(*patterns)
+    responders = pool.responders.copy()
+    pool.responders |= dict.fromkeys(["worker-0", "worker-3"], SimpleNamespace(set_request=requests.append))
+    check = asyncio.create_task(pool.check_markers())
+    await wait_until_async(lambda: check.done() or any(len(poll.votes) == 2 for poll in pool.check._polls.values()))
+    for request in requests:
+        responders[request.worker].set_request(request)
+    await check
+
+
+@pytest.mark.parametrize(
+    ("patterns", "options"),
+    [([], {"is_private": True}), ([], {"has_old_release": True}), (["hour-2"], {})],
+    ids=["data_directory", "old_release", "absent_directory"],
+)
+@pytest.mark.parametrize(
+    ("peers", "is_refused"),
+    [
+        ([[MARKER], [MARKER]], True),
+        ([[MARKER], [MARKER], [MARKER], []], True),
+        ([[], []], False),
+        ([[MARKER], []], False),
+        ([[MARKER], ["hour-2"]], False),
+        ([[MARKER], [MARKER], [], []], False),
+    ],
+)
+async def test_majority_of_the_replicas_decides_if_all_workers_abstain(tmp_path, patterns, options, peers, is_refused):
+    pool = Pool(tmp_path)
+    pool.add_worker(*patterns, **options)
+    for absent_patterns in peers:
+        pool.add_peer(*absent_patterns)
+    with pytest.raises(IncompleteSnapshotError, match="replicas") if is_refused else contextlib.nullcontext():
+        await pool.check_markers()
+
+
+async def test_replicas_check_a_root_with_only_manifests(tmp_path):
+    pool = Pool(tmp_path)
+    for hour in 1, 2:
+        shutil.rmtree(directory := tmp_path / f"leader/hour-{hour}")
+        write_hour(directory.parent, hour, hour)
+        assert run_command("manifest", directory, "--write").returncode == 0
+        for path in directory.glob("[!_]*"):
+            path.unlink()
+    for _ in range(2):
+        pool.add_peer(MARKER)
+    with pytest.raises(IncompleteSnapshotError, match="2 of the 3 replicas"):
+        await pool.check_markers()
+
+
+async def test_objection_of_a_replica_stands_until_it_has_the_marker(tmp_path):
+    pool = Pool(tmp_path, sites=("east", "west"))
+    pool.add_worker()
+    for _ in range(2):
+        pool.add_peer(f"west/{MARKER}")
+    for pool.silent_names in (set(), {"peer-0"}, {"peer-0", "peer-1"}):
+        with pytest.raises(IncompleteSnapshotError):
+            await pool.check_markers()
+    pool.silent_names.remove("peer-1")
+    (tmp_path / "peer-1/west" / MARKER).touch()
+    await pool.check_markers()
+
+
+async def test_stale_replicas_do_not_outvote_the_leader_and_its_workers(tmp_path):
+    pool = Pool(tmp_path)
+    pool.add_worker()
+    for _ in range(2):
+        pool.add_peer(MARKER)
+    assert await pool.check_markers() is None
+
+
+@expect_known_issue("every mount that can vote shows the marker, as if it had not been deleted")
+@pytest.mark.parametrize("is_private", [False, True], ids=["stale_worker", "single_replica"])
+async def test_deleted_marker_is_refused_if_no_node_has_a_current_mount(tmp_path, is_private):
+    pool = Pool(tmp_path)
+    pool.copy_root("storage", [MARKER])
+    pool.add_worker(is_private=is_private)
+    [result] = await asyncio.gather(pool.check_markers(), return_exceptions=True)
+    check_expectation(isinstance(result, IncompleteSnapshotError), result)
+
+
 async def test_abstentions_do_not_shorten_the_wait_for_a_voter(tmp_path, monkeypatch):
     monkeypatch.setattr(marker_check, "STRAGGLER_TIMEOUT_SECONDS", 0)
     pool, requests = Pool(tmp_path), []
@@ -237,8 +364,8 @@ async def test_worker_with_a_hung_mount_abstains_and_blocks_one_thread(tmp_path,
         has_started.set()
         return is_released.wait(60)
 
-    monkeypatch.setattr(listing_requests, "MARKER_TIMEOUT_SECONDS", 0.01)
-    monkeypatch.setattr(listing_requests, "has_marker", block_call)
+    monkeypatch.setattr(marker_votes, "MARKER_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(marker_votes, "has_marker", block_call)
     pool.add_worker()
     try:
         for _ in range(3):
@@ -278,3 +405,39 @@ async def test_leader_publishes_only_once_the_worker_has_the_marker(tmp_path):
                 await wait_until_async(lambda: get_attempt().finished_at)
                 assert get_attempt().state is RetrainState.PUBLISHED
             task.cancel()
+
+
+def test_leader_publishes_private_copies_only_once_a_majority_of_the_replicas_has_the_marker(tmp_path):
+    names, config_path = [f"replica-{index}" for index in range(3)], tmp_path / "deployment/deployment.toml"
+    write_hour(root := tmp_path / "root", 1, 1)
+    with PortReservations() as ports, contextlib.ExitStack() as stack:
+        addresses = [f"{HOST}:{reserve_port_pair(ports)}" for _ in names]
+        options = (f"--replica={address}" for address in addresses)
+        assert run_command("init", config_path.parent, "--data", root, *options).returncode == 0
+        for name in names:
+            shutil.copytree(root, tmp_path / name)
+            path = config_path.with_name(f"{name}.toml")
+            path.write_text(config_path.read_text().replace(f'"{root}"', f'"{tmp_path / name}"'))
+            stack.enter_context(run_process([*COMMAND, "coordinator", "--config", path, "--name", name]))
+        credentials = config_path.with_name("credentials")
+        client = Client(
+            [f"https://{address}" for address in addresses],
+            (credentials / "operator.token").read_text().strip(),
+            ca_file=str(credentials / "ca.crt"),
+            timeout_seconds=120,
+        )
+        wait_until(lambda: (status := client.get_status()).leader and all(item.is_ready for item in status.replicas))
+        retrain_id = client.submit_retrain("hour-1")
+        leader_name = wait_until(lambda: client.get_status().leader)
+        markers = [tmp_path / name / "hour-1/_SUCCESS" for name in names if name != leader_name]
+        for path in markers:
+            path.unlink()
+        stack.enter_context(
+            run_node("worker", "--config", config_path, "--name=pool-default", "--threads=1", "--data-directory", root)
+        )
+        for status in client.follow_retrain(retrain_id, timeout_seconds=120):
+            if "not on 2 of the 3 replicas" in status.reason:
+                break
+        assert status.state == "delayed", status
+        markers[0].touch()
+        assert client.wait_for_retrain(retrain_id, timeout_seconds=120).state == "published"

@@ -2,18 +2,14 @@
 
 import asyncio
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import replace
 
 from detnewton.concurrency.tasks import run_in_daemon_thread, start_task
-from detnewton.datasets.listing import compute_change_digest, compute_site_digests, has_marker, list_snapshot_files
-from detnewton.datasets.markers import count_existing_files
+from detnewton.datasets.listing import compute_change_digest, compute_site_digests, list_snapshot_files
 from detnewton.errors import DetnewtonError
+from detnewton.nodes.marker_votes import MarkerVoter
 from detnewton.nodes.worker.inventory import Storage
-from detnewton.training.retrain.messages import ListingReport, ListingRequest, MarkerQuery
-
-MARKER_TIMEOUT_SECONDS = 2.0
-"""A worker whose storage takes longer abstains, because the rows may be in its memory."""
+from detnewton.training.retrain.messages import ListingReport, ListingRequest
 
 
 class ListingResponder:
@@ -24,12 +20,11 @@ class ListingResponder:
         self._send_report = send_report
         self._request: ListingRequest | None = None
         self._has_request = asyncio.Event()
-        self._marker_lock = asyncio.Lock()
-        """It is held until the thread returns, so a storage that hangs blocks one thread for all marker queries."""
+        self._voter = MarkerVoter()
 
     def set_request(self, request: ListingRequest) -> None:
         if request.marker_query:
-            start_task(self._answer_marker_query(request, request.marker_query))
+            start_task(self._answer_marker_query(request))
         else:
             self._request = request
             self._has_request.set()
@@ -53,21 +48,6 @@ class ListingResponder:
         except DetnewtonError:
             return None
 
-    async def _answer_marker_query(self, request: ListingRequest, query: MarkerQuery) -> None:
-        votes: dict[str, bool] = {}
-        with suppress(TimeoutError):
-            async with asyncio.timeout(MARKER_TIMEOUT_SECONDS):
-                await self._marker_lock.acquire()
-                task = start_task(run_in_daemon_thread(self._collect_marker_votes, request, query, votes))
-                task.add_done_callback(lambda _: self._marker_lock.release())
-                await asyncio.shield(task)
-        self._send_report(ListingReport(request.worker, request.check_id, "", request.site, None, votes.copy()))
-
-    def _collect_marker_votes(self, request: ListingRequest, query: MarkerQuery, votes: dict[str, bool]) -> None:
-        """Add to `votes`. A directory with at most half of the sampled files may be a copy, which needs no marker."""
-        location = replace(self._storage.location, markers=request.markers, completion=query.completion)
-        for snapshot, paths in () if self._storage.is_private else query.sampled_paths.items():
-            with suppress(DetnewtonError):
-                is_marked = has_marker(location, snapshot, query.marker, site=request.site)
-                if is_marked or 2 * count_existing_files(location, snapshot, paths, request.site) > len(paths):
-                    votes[snapshot] = is_marked
+    async def _answer_marker_query(self, request: ListingRequest) -> None:
+        votes = {} if self._storage.is_private else await self._voter.collect_votes(self._storage.location, request)
+        self._send_report(ListingReport(request.worker, request.check_id, "", request.site, None, votes))

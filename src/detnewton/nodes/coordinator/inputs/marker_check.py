@@ -1,4 +1,4 @@
-"""Compares the markers on the leader's mount with those on the workers' mounts, because any mount can be stale."""
+"""Compares the markers on the leader's mount with those on the other nodes' mounts, because any mount can be stale."""
 
 import asyncio
 import math
@@ -8,15 +8,17 @@ from dataclasses import dataclass, field
 
 from detnewton.concurrency.tasks import wait_for_event
 from detnewton.datasets.listing import DataLocation
+from detnewton.datasets.manifest import MANIFEST_FILE_NAME
 from detnewton.formats.codec import compute_digest
 from detnewton.formats.splits import FileEntry
+from detnewton.nodes.coordinator.inputs.peer_markers import PeerMarkerCheck
 from detnewton.nodes.coordinator.inputs.snapshots import IncompleteSnapshotError, Snapshot
 from detnewton.nodes.transport.hub import Hub
 from detnewton.readers.errors import DataUnavailableError
 from detnewton.training.retrain.messages import ListingReport, ListingRequest, MarkerQuery
 
 MAX_VOTER_COUNT = 15
-"""For each root, besides earlier objectors. They are chosen by name, so a repeated check has the same result."""
+"""The sample of each root, chosen by name. All workers are asked unless it confirms each marker unanimously."""
 MAX_SAMPLED_FILE_COUNT = 9
 ANSWER_TIMEOUT_SECONDS = 3.0
 STRAGGLER_TIMEOUT_SECONDS = 0.25
@@ -26,7 +28,7 @@ STRAGGLER_TIMEOUT_SECONDS = 0.25
 @dataclass
 class _Poll:
     snapshots: list[str]
-    voter_count: int
+    voter_count: int = 0
     votes: dict[str, dict[str, bool]] = field(default_factory=dict)
     """`ListingReport.marker_votes`, by worker."""
     has_half: asyncio.Event = field(default_factory=asyncio.Event)
@@ -35,18 +37,33 @@ class _Poll:
     def list_workers(self, snapshot: str, vote: bool) -> set[str]:
         return {worker for worker, votes in self.votes.items() if votes.get(snapshot) is vote}
 
+    def is_confirmed(self) -> bool:
+        return all(self.list_workers(name, True) and not self.list_workers(name, False) for name in self.snapshots)
+
+    def is_refused(self) -> bool:
+        return any(self._compute_margin(name) < 0 for name in self.snapshots)
+
+    def add_voters(self, count: int) -> None:
+        self.voter_count += count
+        self.has_half.clear()
+        self.is_decided.clear()
+
     def add_report(self, report: ListingReport) -> None:
         self.votes[report.worker] = report.marker_votes
         awaited_count = self.voter_count - len(self.votes)
         if awaited_count <= sum(map(bool, self.votes.values())):
             self.has_half.set()
-        margins = (len(self.list_workers(name, True)) - len(self.list_workers(name, False)) for name in self.snapshots)
-        if not awaited_count or min(margins) >= awaited_count:
+        if not awaited_count or min(map(self._compute_margin, self.snapshots)) >= awaited_count:
             self.is_decided.set()
+
+    def _compute_margin(self, snapshot: str) -> int:
+        return len(self.list_workers(snapshot, True)) - len(self.list_workers(snapshot, False))
 
 
 class MarkerCheck:
     def __init__(self, hub: Hub) -> None:
+        self.peers: PeerMarkerCheck | None = None
+        """Set once the replica runs."""
         self._hub = hub
         self._polls: dict[str, _Poll] = {}
         """By `ListingRequest.check_id`."""
@@ -60,6 +77,7 @@ class MarkerCheck:
     async def check_markers(self, location: DataLocation, marker: str, snapshots: Sequence[Snapshot]) -> None:
         """Raise `IncompleteSnapshotError` if most workers that have a marked snapshot's files lack its `marker`.
 
+        The other replicas decide on a snapshot on which no worker votes.
         Raise `DataUnavailableError` if all workers can vote, and none answers. They answer only under an assignment.
         """
         marked = [item for item in snapshots if item.is_marked and not item.catalog.has_declared_files]
@@ -73,6 +91,23 @@ class MarkerCheck:
         is_unanswered = any(poll.voter_count for poll in polls) and not any(poll.votes for poll in polls)
         if is_unanswered and not any(worker.has_old_release for worker in self._hub.get_workers()):
             raise DataUnavailableError(f"no worker has checked its {marker} file within {ANSWER_TIMEOUT_SECONDS:.0f} s")
+        await asyncio.gather(
+            *(self._check_peers(location, marker, marked, *pair) for pair in zip(sites, polls, strict=True))
+        )
+
+    async def _check_peers(
+        self, location: DataLocation, marker: str, snapshots: list[Snapshot], site: str | None, poll: _Poll
+    ) -> None:
+        """The replicas' root may have only a snapshot's manifest and marker."""
+        voted_names = set[str]().union(*poll.votes.values())
+        samples = {
+            item.catalog.snapshot: _sample_paths(item.files.entries, site) or [MANIFEST_FILE_NAME]
+            for item in snapshots
+            if item.catalog.snapshot not in voted_names
+        }
+        if self.peers and samples:
+            query = MarkerQuery(marker, location.completion, samples)
+            await self.peers.check_markers(ListingRequest("", "", [], site, location.markers, query))
 
     def _check_votes(self, poll: _Poll, site: str | None, snapshot: str, marker: str) -> None:
         """A worker's objection stands until it answers again, runs release 0.5.0, or has left while others remain."""
@@ -93,24 +128,30 @@ class MarkerCheck:
     ) -> _Poll:
         samples = {item.catalog.snapshot: _sample_paths(item.files.entries, site) for item in snapshots}
         query = MarkerQuery(marker, location.completion, {name: paths for name, paths in samples.items() if paths})
-        voters = self._select_voters(location, site) if query.sampled_paths else []
-        poll = self._polls[check_id := uuid.uuid4().hex] = _Poll(list(query.sampled_paths), len(voters))
+        voters = self._rank_voters(location, site) if query.sampled_paths else []
+        has_objector = any((site, name, marker) in self._objectors for name in query.sampled_paths)
+        sample_count = len(voters) if has_objector else MAX_VOTER_COUNT
+        poll = self._polls[check_id := uuid.uuid4().hex] = _Poll(list(query.sampled_paths))
         try:
-            for worker in voters:
-                self._hub.send_listing_request(ListingRequest(worker, check_id, [], site, location.markers, query))
-            if voters and await wait_for_event(poll.has_half, ANSWER_TIMEOUT_SECONDS):
-                await wait_for_event(poll.is_decided, STRAGGLER_TIMEOUT_SECONDS)
+            for group in filter(None, (voters[:sample_count], voters[sample_count:])):
+                poll.add_voters(len(group))
+                for worker in group:
+                    self._hub.send_listing_request(ListingRequest(worker, check_id, [], site, location.markers, query))
+                if await wait_for_event(poll.has_half, ANSWER_TIMEOUT_SECONDS):
+                    await wait_for_event(poll.is_decided, STRAGGLER_TIMEOUT_SECONDS)
+                if poll.is_confirmed():
+                    break
+            if poll.is_refused():  # A stale mount can answer from its cache, and so before the current ones.
+                await wait_for_event(poll.is_decided, ANSWER_TIMEOUT_SECONDS)
         finally:
             del self._polls[check_id]
         return poll
 
-    def _select_voters(self, location: DataLocation, site: str | None) -> list[str]:
+    def _rank_voters(self, location: DataLocation, site: str | None) -> list[str]:
         identities = (worker.identity for worker in self._hub.get_workers() if not worker.has_old_release)
         names = (x.name for x in identities if site in (None, x.site) and x.site not in location.suspended_sites)
         names = (name for name in names if not self._hub.is_silent(name))
-        objectors = set[str]().union(*self._objectors.values())  # Only an answer withdraws an objection.
-        ranking = sorted(names, key=lambda name: compute_digest(name.encode()))
-        return [name for index, name in enumerate(ranking) if index < MAX_VOTER_COUNT or name in objectors]
+        return sorted(names, key=lambda name: compute_digest(name.encode()))
 
 
 def _sample_paths(entries: Sequence[FileEntry], site: str | None) -> list[str]:

@@ -103,6 +103,7 @@ class Leader:
         metrics: CoordinatorMetrics,
     ) -> None:
         self.hub = Hub(verifier, self)
+        self.delegator = ListingDelegator(self.hub)
         self.term: LeaderTerm | None = None
         self.expected_workers: ExpectedWorkers | None = None
         """Of the current or last term."""
@@ -121,7 +122,6 @@ class Leader:
         """By retrain id."""
         self._drivers = Drivers(self.hub, config.timing, metrics.record_rejection, metrics.record_root_read)
         self._attempt_ends = ChangeNotifier()
-        self._delegator = ListingDelegator(self.hub)
         self._early_departures: list[ConnectedWorker] | None = None
         """While a term reads its state: the workers that have disconnected since the election."""
 
@@ -148,7 +148,7 @@ class Leader:
             for worker in list_senders(message):
                 self.expected_workers.record_response(worker)
         if isinstance(message, ListingReport):
-            self._delegator.add_report(message)
+            self.delegator.add_report(message)
         elif not self._drivers.deliver_message(message) and isinstance(message, Submission):
             reason = RejectionReason.WRONG_RETRAIN if self.term else RejectionReason.NOT_LEADER
             rejections = [reject_contribution(entry, message.tag, reason) for entry in message.contributions]
@@ -217,7 +217,7 @@ class Leader:
         try:
             await self._consensus.read_membership()
             state = await load_state(self._consensus.store, log, leadership.fence, self._config, self.decoder)
-            term = LeaderTerm(leadership, log, state, self._config, self._metrics, self._delegator, self.peer_clocks)
+            term = LeaderTerm(leadership, log, state, self._config, self._metrics, self.delegator, self.peer_clocks)
             self.expected_workers = ExpectedWorkers(self.hub, term)
             await term.execute_plan()
             for worker in self._early_departures:
