@@ -3,6 +3,7 @@
 `DiskCluster.check_model` compares every publication with an independent solver on the writer's rows.
 """
 
+import math
 import random
 from functools import partial
 
@@ -159,6 +160,23 @@ def test_correction_at_the_close_of_any_round_is_published(round_count):
     )
     cluster.run_attempt()
     assert_complete(cluster)
+
+
+@pytest.mark.parametrize("delay_seconds", [1, 6, 9.9])
+def test_correction_while_the_final_listing_waits_for_a_dead_worker_is_published(delay_seconds):
+    class StalledCluster(DiskCluster):
+        def _build_commit(self):
+            super()._build_commit()
+            if self._draft.record.outcome and not writer.dead_workers:
+                writer.dead_workers.add(STANDBY_SHARDS[0])
+                self._listing_time = math.inf  # A worker lists less often if its listing is slow.
+                for action in (writer.create_files, writer.deliver_files):
+                    writer.timed_events.append((self.now + delay_seconds, partial(action, SHARDS[5])))
+
+    cluster = StalledCluster(writer := Writer(0))
+    start_hour(cluster, 1, {}, None)
+    cluster.run_attempt()
+    assert cluster.publication_count == 1 and writer.dead_workers and not writer.timed_events
 
 
 def test_request_during_a_retrain_withdraws_the_standbys_copies_of_a_dead_worker():

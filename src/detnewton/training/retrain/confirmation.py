@@ -29,6 +29,7 @@ class RegistrationConfirmer:
         self._checked_files: list[tuple[SnapshotComparison, FileEntry]] = []
         self._checked_names: set[str] = set()
         """The workers that have not answered the final check."""
+        self._asked_names: set[str] = set()
 
     def start_final_check(self, table: SplitTable, is_included: np.ndarray, contributor_names: Set[str]) -> bool:
         """Return False if no included file depends on a worker's listing. Otherwise, call `poll_final_check`."""
@@ -39,18 +40,21 @@ class RegistrationConfirmer:
         ]
         registrations = (comparison.registry.registrations.get(file.shard) for comparison, file in self._checked_files)
         names = {item.worker for item in registrations if item} & self._workers.keys()
-        self._checked_names = {name for name in names if name in contributor_names or self._workers[name].is_connected}
         if self._checked_files:
-            self._check_count, self._repetition_time = self._check_count + 1, -math.inf
+            self._ask_workers({name for name in names if name in contributor_names or self._workers[name].is_connected})
         return bool(self._checked_files)
 
     def poll_final_check(self, is_plan_outdated: bool, now: float) -> bool | None:
         """Return whether the checked files are current, or None while a listing is awaited.
 
         A worker that does not answer in time counts as down, and its last listing since the request stands.
+        The others' listings are then as old as that timeout, so they are asked again.
         """
         is_awaited = any(comparison.registry.awaited_shards for comparison in self._comparisons)
         if (is_awaited or (self._checked_names and now < self._deadline)) and not is_plan_outdated:
+            return None
+        if self._checked_names and not is_plan_outdated and (names := self._asked_names - self._checked_names):
+            self._ask_workers(names)
             return None
         files, self._checked_files, self._checked_names = self._checked_files, [], set()
         return not is_plan_outdated and all(comparison.is_current(file) for comparison, file in files)
@@ -78,6 +82,10 @@ class RegistrationConfirmer:
             return []
         self._repetition_time, reason = now + _REPETITION_SECONDS, RejectionReason.OUTDATED_LISTING
         return [Rejection(reason=reason, worker=name, detail=request) for name in sorted(awaited_names)]
+
+    def _ask_workers(self, names: set[str]) -> None:
+        self._asked_names = self._checked_names = names
+        self._check_count, self._repetition_time = self._check_count + 1, -math.inf
 
     def _has_answered(self, worker: Worker) -> bool:
         return worker.inventory is not None and worker.inventory.listing_request == self._request

@@ -1,0 +1,71 @@
+"""Without a root: a correction between a worker's answer to the final listing and the publication."""
+
+import asyncio
+
+import pytest
+
+from detnewton.cluster.ports import HOST, PortReservations
+from detnewton.config.deployment import load_config
+from detnewton.nodes.coordinator.process import open_replica
+from detnewton.nodes.coordinator.retrains.driver import MachineDriver
+from detnewton.storage.log.entry import Channel
+from testing.commands import run_successfully
+from testing.deployment import run_node
+from testing.known_issues import check_expectation, expect_known_issue
+from testing.shards import build_columns, write_columns
+from testing.waiting import wait_until_async
+from tests.nodes.coordinator.idle_leader import submit_snapshot
+
+
+def write_shard(directory, row_count):
+    write_columns(staged_path := directory / "staged.parquet", build_columns(row_count))
+    (directory / "hour-1").mkdir(exist_ok=True)
+    staged_path.rename(directory / "hour-1/east.parquet")
+    (directory / "hour-1/_SUCCESS").touch()
+
+
+@pytest.mark.parametrize(
+    "request_time",
+    [
+        "before_publication",
+        "after_publication",
+        pytest.param(None, marks=expect_known_issue("no listing can follow every write that precedes the commit")),
+    ],
+)
+async def test_correction_after_the_final_listing_is_published(tmp_path, monkeypatch, request_time):
+    disk, config_path = tmp_path / "east", tmp_path / "deployment/deployment.toml"
+    write_shard(disk, 1000)
+    check_listings, is_corrected = MachineDriver.check_listings, asyncio.Event()
+
+    async def submit_retrain():
+        return await submit_snapshot(leader.term, None, "hour-1", gate=False)
+
+    async def correct_files(driver):
+        is_current = await check_listings(driver)
+        if is_current and not is_corrected.is_set():
+            is_corrected.set()
+            write_shard(disk, 1500)
+            if request_time == "before_publication":
+                await submit_retrain()
+        return is_current
+
+    async def publish_snapshot():
+        retrain_id = await submit_retrain()
+        await wait_until_async(lambda: leader.term.saved_state.retrains[retrain_id].is_finished)
+        return (await leader.term.log.read_channel(Channel.PUBLISHED)).decode_model().row_count
+
+    monkeypatch.setattr(MachineDriver, "check_listings", correct_files)
+    with PortReservations() as ports:
+        address = f"--replica={HOST}:{ports.reserve_free_port()}"
+        run_successfully("init", config_path.parent, address, "--shard=east", "--max-shard-rows=2000")
+        async with open_replica(load_config(config_path), "replica-0") as replica, asyncio.TaskGroup() as tasks:
+            await replica.history.catch_up(force=False)
+            task, leader = tasks.create_task(replica.run()), replica.leader
+            with run_node("worker", "--config", config_path, "--name=east", "--data-directory", disk):
+                await wait_until_async(lambda: leader.term and leader.hub.get_workers())
+                row_count = await publish_snapshot()
+                if request_time == "after_publication":
+                    row_count = await publish_snapshot()
+            task.cancel()
+    assert is_corrected.is_set()
+    check_expectation(row_count == 1500, row_count)
