@@ -8,11 +8,18 @@ cycle's rows, and the retrain of their own time then waited. A window of a whole
 **Fix.** If the recorded files were modified before the name's next period began, and a present one after that, a window skips the snapshot. Its unfinished retrain
 waits, until a request for the next time supersedes it or a repeated request declares a correction. A replay is unaffected, because its recorded files are late too.
 
-**What no fix can do.** `latest` has no period, and a writer may be early: such a rewrite has the same bytes and times as a correction.
+**Fix without a root.** A designated worker's listing already had each file's modification time, as its version. A registration now stores the newest, or for
+objects the marker's, and the same function decides. The worker's copies are then rejected, so the shard is missing data unless a standby has the registered files.
+A delayed retrain closes no round, and so never learned of a repeated request. It now takes that request's time and `allow_older` at once.
 
-**Not tried.** The same rule for workers' disks that no root lists. The leader stores no modification times of those.
+**What no fix can do.** `latest` has no period, and a writer may be early. Take a retrain for one time, and a rewrite before the next time has begun or been
+[requested](earlier-retrain-takes-rewrite-for-next-request.md). A writer that corrects the first time and one that is early for the next leave the same bytes,
+modification times and requests. The manual promises a new attempt in the first case, so any rule that keeps it does the same in the second.
 
-**Tests.** The four from `test_unfinished_retrain_leaves_the_next_periods_files_to_their_time` on, in `tests/nodes/coordinator/test_recurring_files.py`.
-The case without a root is an expected failure in `tests/nodes/coordinator/test_private_disk_cycles.py`.
+**Failed attempt.** Every rewrite after the request counted as the next cycle's. With a writer of `latest` that corrected its files once during each retrain,
+0 of 12 times were published, instead of 12.
 
-**Cost.** A window skips a real correction that is written a whole cycle late. No further read.
+**Tests.** Those from `test_unfinished_retrain_leaves_the_next_periods_files_to_their_time` on, in `tests/nodes/coordinator/test_recurring_files.py`, where
+`test_unfinished_retrain_does_not_publish_an_early_rewrite` is an expected failure. Without a root, `tests/nodes/coordinator/test_private_disk_cycles.py`.
+
+**Cost.** A window skips a real correction that is written a whole cycle late. No further read. One more optional field in each registration, which release 0.5.0 ignores.

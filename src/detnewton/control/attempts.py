@@ -17,7 +17,7 @@ from detnewton.control.outcomes import (
     restore_result,
 )
 from detnewton.control.publication import publish_attempt
-from detnewton.control.recurring_names import describe_earlier_files, record_new_sites, record_window
+from detnewton.control.recurring_names import describe_earlier_files, find_next_cycle, record_new_sites, record_window
 from detnewton.control.registrations import record_trained_files
 from detnewton.control.site_rows import describe_site_loss
 from detnewton.control.state import Attempt, ClusterState, FileSet, Interruption, Origin, Publication, Retrain
@@ -62,6 +62,11 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
     is_recorded = request.publish and record is not None and record.time == request.snapshot.time
     if isinstance(listing, FileSet) and listing.suspended_sites != draft.state.suspended_sites:
         listing = SUSPENSION_CHANGE
+    if isinstance(listing, FileSet) and (successor := find_next_cycle(draft.state, retrain, listing)):
+        # Unlike `interrupt_attempt`, this also ends a follow-up, which the same files would start again.
+        outcome = Outcome(state=RetrainState.FAILED, reason=f"superseded by retrain {successor.id}")
+        report_outcome(draft, finish_attempt(draft, retrain.id, outcome, Interruption.SUPERSEDED))
+        return
     if isinstance(listing, FileSet) and record and is_recorded:
         if not retrain.allows_older and (cause := describe_earlier_files(record, retrain, listing, draft.now)):
             record_new_sites(draft, retrain, listing)

@@ -6,14 +6,14 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from detnewton.control.draft import StateDraft
-from detnewton.control.order import find_last_occurrence
-from detnewton.control.state import FileSet, ModelRecord, Retrain, SnapshotRecord
+from detnewton.control.state import ClusterState, FileSet, ModelRecord, Retrain, SnapshotRecord
 from detnewton.formats.file_summaries import (
     FileSummary,
     compute_earliest_write_time,
     has_period,
-    is_placeholder_time,
+    is_rewritten_in_later_cycle,
     is_written_before,
+    recurs_by,
 )
 
 
@@ -47,6 +47,20 @@ def describe_earlier_files(record: SnapshotRecord, retrain: Retrain, files: File
     )
 
 
+def find_next_cycle(state: ClusterState, retrain: Retrain, files: FileSet) -> Retrain | None:
+    """Return the retrain of a later time of the same name, if `files` replace those of `retrain` while it waits."""
+    snapshot, old = retrain.request.snapshot, retrain.attempt.files
+    if not (old and retrain.request.publish) or retrain.allows_older:
+        return None
+    if old.snapshot_key == files.snapshot_key or old.suspended_sites != files.suspended_sites:
+        return None
+    for other in state.list_publishing(retrain.request.model):
+        is_later_time = other.request.snapshot.name == snapshot.name and other.request.snapshot.is_newer_than(snapshot)
+        if is_later_time and other.request_revision > retrain.request_revision:
+            return other
+    return None
+
+
 def describe_other_cycle(
     model: ModelRecord,
     pattern: str,
@@ -72,17 +86,11 @@ def describe_other_cycle(
 def _describe_later_cycle(
     record: SnapshotRecord, name: str, pattern: str, summaries: Mapping[str, FileSummary]
 ) -> str | None:
-    """A replay has all its files after the next period, so those that were recorded first must precede that."""
-
-    def is_late(summary: FileSummary) -> bool:
-        return _recurs_by(pattern, name, summary, summary.newest_time_ns // 10**9)
-
     sites = {
         site
         for site, item in summaries.items()
         if (recorded := record.file_summaries.get(site)) and recorded.logical_time == item.logical_time
-        if has_period(pattern) and recorded.newest_time_ns < item.newest_time_ns
-        if not is_placeholder_time(recorded.newest_time_ns) and is_late(item) and not is_late(recorded)
+        if is_rewritten_in_later_cycle(pattern, name, item.logical_time, recorded.newest_time_ns, item.newest_time_ns)
     }
     return (
         f"snapshot {name!r} was rewritten{_format_sites(sites)} after its name's next period began" if sites else None
@@ -142,7 +150,7 @@ def record_window(draft: StateDraft, retrain: Retrain, files: FileSet) -> None:
         for name, item in sorted(items.items(), key=lambda pair: -pair[1].logical_time):
             if item.newest_time_ns < earliest_time_ns or (
                 item.newest_time_ns < newest.oldest_time_ns
-                and not _recurs_by(request.pattern, name, item, 2 * newest.logical_time - item.logical_time)
+                and not recurs_by(request.pattern, name, item.logical_time, 2 * newest.logical_time - item.logical_time)
             ):
                 certain[name][site] = item
             earliest_time_ns = min(earliest_time_ns, item.oldest_time_ns)
@@ -160,11 +168,6 @@ def release_files(draft: StateDraft, retrain: Retrain) -> None:
         }
         released = {site: replace(item, is_accepted=False) for site, item in listed.items()}
         _put_summaries(draft, model_name, snapshot.name, released)
-
-
-def _recurs_by(pattern: str, name: str, summary: FileSummary, unix_time: int) -> bool:
-    time = find_last_occurrence(pattern, name, unix_time).time
-    return time is None or time.value > summary.logical_time
 
 
 def _is_rewritten_across_times(record: SnapshotRecord, summaries: Mapping[str, FileSummary]) -> bool:

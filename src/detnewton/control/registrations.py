@@ -17,7 +17,7 @@ from detnewton.control.state import (
     StoredRegistration,
 )
 from detnewton.formats.file_summaries import compute_earliest_write_time
-from detnewton.formats.registrations import RegistrationContext, ShardRegistration, SnapshotRegistration
+from detnewton.formats.registrations import RegistrationContext, RequestedCycle, ShardRegistration, SnapshotRegistration
 
 MAX_SNAPSHOT_COUNT = 64
 MAX_FILE_COUNT = 500_000
@@ -114,6 +114,8 @@ def build_context(
         for name, time in times.items()
         if (stored := state.registrations.get(name))
     }
+    name = retrain.request.snapshot.name
+    cycle = RequestedCycle(name, pattern, times[name].value, retrain.requested_at) if name in times else None
     return RegistrationContext(
         request_revision=retrain.request_revision,
         cancelled_revision=retrain.cancelled_revision,
@@ -121,6 +123,7 @@ def build_context(
         queue_position=retrain.attempt.queue_position,
         other_cycle_keys=other_cycle_keys,
         earliest_write_times={name: compute_earliest_write_time(pattern, x.value, now) for name, x in times.items()},
+        requested_cycle=cycle,
         trusts_unverified_copies=trusts_unverified_copies,
     )
 

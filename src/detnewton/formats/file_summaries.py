@@ -7,7 +7,7 @@ import msgspec
 import xxhash
 
 from detnewton.formats.codec import encode_value
-from detnewton.formats.snapshot_pattern import is_wrapping
+from detnewton.formats.snapshot_pattern import find_last_period, is_wrapping
 from detnewton.formats.splits import FileEntry
 
 MAX_KEY_COUNT = 32
@@ -35,6 +35,28 @@ def is_written_before(time_ns: int, unix_time: float) -> bool:
 
 def has_period(pattern: str) -> bool:
     return "%" in pattern.replace("%%", "")
+
+
+def is_rewritten_in_later_cycle(
+    pattern: str, name: str, logical_time: int, recorded_time_ns: int, listed_time_ns: int
+) -> bool:
+    """Return whether the next period of `name` began between the two newest modification times of its files.
+
+    A replay has all its files after the next period, so those that were recorded first must precede that.
+    """
+
+    def is_late(time_ns: int) -> bool:
+        return recurs_by(pattern, name, logical_time, time_ns // 10**9)
+
+    is_comparable = has_period(pattern) and not is_placeholder_time(recorded_time_ns)
+    is_rewritten = is_comparable and recorded_time_ns < listed_time_ns
+    return is_rewritten and is_late(listed_time_ns) and not is_late(recorded_time_ns)
+
+
+def recurs_by(pattern: str, name: str, logical_time: int, unix_time: int) -> bool:
+    """Return whether a period of `name` after that of `logical_time` has begun by `unix_time`."""
+    period_start = find_last_period(pattern, name, unix_time)
+    return period_start is None or period_start > logical_time
 
 
 class FileSummary(msgspec.Struct, frozen=True, array_like=True):

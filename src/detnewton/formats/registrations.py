@@ -32,6 +32,8 @@ class ShardRegistration(msgspec.Struct, frozen=True, array_like=True):
     """The lost files that a request has given up, and its revision. They stay lost for the retrains that precede it."""
     marker_key: str = ""
     """`FileInventory.marker_key`"""
+    write_time_ns: int = 0
+    """The newest modification time of a file that was registered, or for objects of their marker. 0 if unknown."""
 
 
 class SnapshotRegistration(msgspec.Struct, frozen=True):
@@ -42,6 +44,15 @@ class SnapshotRegistration(msgspec.Struct, frozen=True):
     """Registrations that all held at one moment, so that no row is in two of them."""
     unconfirmed_shards: dict[str, ShardRegistration] = {}
     """The others. They verify no copy, but show which files a later listing has lost."""
+
+
+class RequestedCycle(msgspec.Struct, frozen=True):
+    """The logical time for which a recurring name was requested."""
+
+    snapshot: str
+    pattern: str
+    logical_time: int
+    requested_at: float
 
 
 class RegistrationContext(msgspec.Struct, frozen=True, kw_only=True):
@@ -58,6 +69,7 @@ class RegistrationContext(msgspec.Struct, frozen=True, kw_only=True):
     """By snapshot and shard: the keys of the files and markers of other logical times of a recurring name."""
     earliest_write_times: Mapping[str, float] = {}
     """By recurring name: the Unix time before which a marker is of an earlier cycle."""
+    requested_cycle: RequestedCycle | None = None
     trusts_unverified_copies: bool = False
     """`snapshots.trust_unverified_copies`"""
 

@@ -1,45 +1,68 @@
 """A recurring name on workers' disks that no root lists, with real processes."""
 
+import contextlib
 import os
+import time
 
 import pytest
 
 from testing.deployment import run_deployment, run_node
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.shards import build_columns, write_columns
 from testing.waiting import wait_until
-from tests.control.schedule_world import compute_unix_time
 
-NAME, SHARDS = "hour=05", ("east", "west")
+SHARDS = "east", "west"
+HOUR_SECONDS = 3600
 
 
-def write_shard(directory, shard, row_count, modification_hour):
+def write_shard(directory, name, shard, row_count, modification_time):
     write_columns(staged_path := directory / "staged.parquet", build_columns(row_count, seed=SHARDS.index(shard)))
-    (snapshot := directory / shard / NAME).mkdir(parents=True, exist_ok=True)
+    (snapshot := directory / shard / name).mkdir(parents=True, exist_ok=True)
     (marker_path := directory / "_SUCCESS").touch()
-    for path, name in (staged_path, f"{shard}.parquet"), (marker_path, "_SUCCESS"):
-        os.utime(path, (compute_unix_time(modification_hour),) * 2)
-        path.rename(snapshot / name)
+    for path, file_name in (staged_path, f"{shard}.parquet"), (marker_path, "_SUCCESS"):
+        os.utime(path, (modification_time,) * 2)
+        path.rename(snapshot / file_name)
 
 
-@pytest.mark.parametrize(
-    ("rewrite_hour", "is_correction"),
-    [(7, True), pytest.param(30, False, marks=expect_known_issue("the leader has no modification times of shards"))],
-    ids=["same_cycle", "next_cycle"],
-)
-def test_unfinished_retrain_takes_only_a_rewrite_of_its_own_cycle(tmp_path, rewrite_hour, is_correction):
+@contextlib.contextmanager
+def run_rewritten_retrain(directory, period_age_hours, write_age_hours):
+    """`east` has 1,000 rows when the retrain registers it, and then 1,500. Only then does `west` join with 1,000."""
+    logical_time = int(time.time()) - period_age_hours * HOUR_SECONDS
+    name = time.strftime("hour=%H", time.gmtime(logical_time))
     for shard in SHARDS:
-        write_shard(tmp_path, shard, 1000, 6)
-    options = {shard: ["--name", shard, "--data-directory", tmp_path / shard] for shard in SHARDS}
-    with run_deployment(
-        tmp_path, ["--shard=east", "--shard=west", "--max-shard-rows=2000"], [options["east"]]
-    ) as client:
-        retrain_id = client.submit_retrain(
-            NAME, snapshot_pattern="hour=%H", logical_time=compute_unix_time(5), minimum_coverage=1
-        )
+        write_shard(directory, name, shard, 1000, time.time() - write_age_hours * HOUR_SECONDS)
+    options = {shard: ["--name", shard, "--data-directory", directory / shard] for shard in SHARDS}
+    init_options = ["--shard=east", "--shard=west", "--max-shard-rows=2000"]
+    with run_deployment(directory, init_options, [options["east"]]) as client:
+
+        def submit_retrain(**options):
+            request = {"snapshot_pattern": "hour=%H", "logical_time": logical_time, "minimum_coverage": 1}
+            return client.submit_retrain(name, **request, **options)
+
+        retrain_id = submit_retrain()
         wait_until(lambda: "coverage is 33.3%" in client.get_retrain(retrain_id).reason)
-        write_shard(tmp_path, "east", 1500, rewrite_hour)
-        with run_node("worker", "--config", tmp_path / "deployment.toml", *options["west"]):
-            status = client.wait_for_retrain(retrain_id, timeout_seconds=120)
-            row_count = client.get_model(status.version).row_count if status.state == "published" else None
-    check_expectation((row_count == 2500) == is_correction, (status.state, row_count))
+        write_shard(directory, name, "east", 1500, time.time())
+        with run_node("worker", "--config", directory / "deployment.toml", *options["west"]):
+            yield client, retrain_id, submit_retrain
+
+
+def wait_for_row_count(client, retrain_id):
+    status = client.wait_for_retrain(retrain_id, timeout_seconds=120)
+    assert status.state == "published", status.reason
+    return client.get_model(status.version).row_count
+
+
+@pytest.mark.parametrize(("period_age_hours", "write_age_hours"), [(2, 1), (200, 1)], ids=["same_cycle", "replay"])
+def test_unfinished_retrain_takes_a_correction(tmp_path, period_age_hours, write_age_hours):
+    with run_rewritten_retrain(tmp_path, period_age_hours, write_age_hours) as (client, retrain_id, _):
+        assert wait_for_row_count(client, retrain_id) == 2500
+
+
+@pytest.mark.parametrize("allow_older", [False, True])
+def test_unfinished_retrain_takes_a_rewrite_of_the_next_period_only_on_request(tmp_path, allow_older):
+    with run_rewritten_retrain(tmp_path, 25, 24) as (client, retrain_id, submit_retrain):
+        for status in client.follow_retrain(retrain_id, timeout_seconds=120):
+            if "next period began" in status.reason:
+                break
+        assert status.state == "delayed", status
+        assert submit_retrain(allow_older=allow_older) == retrain_id
+        assert wait_for_row_count(client, retrain_id) == 2500

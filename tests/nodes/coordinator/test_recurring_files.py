@@ -267,6 +267,53 @@ async def test_unfinished_retrain_takes_a_correction(pipeline, write_hour, rewri
     assert await pipeline.leader.publish_windows()
 
 
+@pytest.mark.parametrize("pattern", ["latest", "hour=%H"])
+async def test_unfinished_retrain_takes_no_rewrite_once_the_next_time_is_requested(tmp_path, pattern):
+    pipeline = Pipeline(tmp_path, pattern)
+    await start_retrain(pipeline, 5, 6)
+    pipeline.leader.now = compute_unix_time(29.5)
+    await pipeline.leader.submit_request(format_name(pattern, 29), 29)
+    pipeline.leader.now = compute_unix_time(30)
+    pipeline.write_files(29, sites=["east"], time=compute_unix_time(30))
+    assert await pipeline.leader.publish_windows() == []
+    pipeline.write_files(29, sites=["west"], time=compute_unix_time(30))
+    [listing] = await pipeline.leader.publish_windows()
+    assert listing.spec.logical_time == compute_unix_time(29)
+
+
+@pytest.mark.parametrize("is_corrected", [False, True])
+async def test_request_for_the_next_time_alone_does_not_end_a_retrain(tmp_path, is_corrected):
+    pipeline = Pipeline(tmp_path, "latest")
+    await start_retrain(pipeline, 5, 6)
+    await pipeline.leader.submit_request("latest", 6)
+    if is_corrected:
+        pipeline.write_files(6, sites=["east"], time=compute_unix_time(6.5))
+        await pipeline.leader.submit_request("latest", 5)
+    [listing] = await pipeline.leader.publish_windows()
+    assert listing.spec.logical_time == compute_unix_time(5)
+
+
+@expect_known_issue("before the next time is requested or begins, its files equal a correction")
+@pytest.mark.parametrize("pattern", ["latest", "hour=%H"])
+async def test_unfinished_retrain_does_not_publish_an_early_rewrite(tmp_path, pattern):
+    pipeline = Pipeline(tmp_path, pattern)
+    await start_retrain(pipeline, 5, 6)
+    pipeline.leader.now = compute_unix_time(28)
+    pipeline.write_files(29, time=compute_unix_time(28))
+    listings = await pipeline.leader.publish_windows()
+    check_expectation(not listings, len(listings))
+
+
+@expect_known_issue("the listings equal those of sites that write one period's files at different due times")
+async def test_latest_does_not_combine_sites_that_miss_alternate_periods(tmp_path):
+    pipeline = Pipeline(tmp_path, "latest")
+    pipeline.write_files(0)
+    assert await pipeline.is_published(0)
+    for hour, site in enumerate(SITES * 2, 1):
+        pipeline.write_files(hour, sites=[site])
+        check_expectation(not await pipeline.is_published(hour), hour)
+
+
 async def test_request_declares_a_late_rewrite_a_correction(pipeline):
     await start_retrain(pipeline, 5, 6)
     pipeline.leader.now = compute_unix_time(31)

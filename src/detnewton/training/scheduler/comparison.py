@@ -12,7 +12,7 @@ from detnewton.formats.block_lists import select_regions
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.content_digests import WorkerFingerprints
 from detnewton.formats.fingerprints import get_byte_count
-from detnewton.formats.registrations import needs_registration
+from detnewton.formats.registrations import RegistrationContext, needs_registration
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.training.scheduler.messages import FileInventory, ShardFingerprints, SnapshotFingerprints
 from detnewton.training.scheduler.readers import list_shard_names
@@ -101,6 +101,16 @@ class SnapshotComparison:
     def record_request(self, request_revision: int) -> None:
         self.registry.record_request(request_revision)
         self._changed_shards.update(self.registry.registrations)
+
+    def update_cycles(self, context: RegistrationContext) -> None:
+        """Take from `context` which files are of other logical times, because a repeated request can accept them."""
+        self.registry.context = replace(
+            self.registry.context,
+            other_cycle_keys=context.other_cycle_keys,
+            earliest_write_times=context.earliest_write_times,
+            requested_cycle=context.requested_cycle,
+        )
+        self._changed_shards.update(self._designated_workers)
 
     def settle_confirmation(self, shard: str, is_confirmed: bool) -> None:
         self.registry.settle_confirmation(shard, is_confirmed)

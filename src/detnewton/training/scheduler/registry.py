@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
-from detnewton.formats.file_summaries import is_written_before
+from detnewton.formats.file_summaries import is_rewritten_in_later_cycle, is_written_before
 from detnewton.formats.fingerprints import get_byte_count
 from detnewton.formats.registrations import (
     RegistrationContext,
@@ -27,6 +27,12 @@ StandbyQuery = Callable[[Set[str]], bool | None]
 def compute_file_key(file: FileEntry) -> str:
     """Return a short digest of the file's version. Unlike a listing's digest, it survives a change of permissions."""
     return compute_digest(encode_value((file.path, file.byte_count, file.version)))[:12]
+
+
+def find_write_time(files: list[FileEntry], marker_time_ns: int) -> int:
+    """Return `ShardRegistration.write_time_ns`. Only a local file's version is its modification time."""
+    times_ns = (int(file.version) for file in files if file.change_time_ns and file.version.isdecimal())
+    return min(max(times_ns, default=marker_time_ns), 2**63 - 1)
 
 
 class ShardRegistry:
@@ -72,6 +78,15 @@ class ShardRegistry:
         is_early = is_written_before(marker_time_ns, self.context.earliest_write_times.get(snapshot, 0))
         return "the marker" if is_early or marker_key in keys else None
 
+    def is_next_cycle(self, shard: str, write_time_ns: int) -> bool:
+        """Return whether files of `write_time_ns` are no correction. A request after the rewrite declares it one."""
+        cycle, old = self.context.requested_cycle, self.registrations.get(shard)
+        if not (cycle and old and cycle.snapshot == self._catalog.snapshot):
+            return False
+        return write_time_ns / 1e9 > cycle.requested_at and is_rewritten_in_later_cycle(
+            cycle.pattern, cycle.snapshot, cycle.logical_time, old.write_time_ns, write_time_ns
+        )
+
     def record_listing(
         self, shard: str, files: list[FileEntry], listing: ShardRegistration, has_standby_copy: StandbyQuery
     ) -> None:
@@ -107,6 +122,7 @@ class ShardRegistry:
             may_have_moved_rows=bool(old and lost_paths and old.may_have_moved_rows),
             released_fingerprints=released,
             released_revision=released_revision,
+            write_time_ns=max(listing.write_time_ns, old.write_time_ns if old else 0),
         )
         # The rows of an unconfirmed shard may have been in another one meanwhile, even if they have returned.
         is_changed = expected != new.fingerprints or not (is_same_listing or self._is_confirmed(shard))

@@ -15,7 +15,7 @@ from detnewton.formats.fingerprints import SAMPLED_PREFIX, get_byte_count, has_s
 from detnewton.formats.registrations import ShardRegistration, needs_registration
 from detnewton.formats.splits import FileEntry, ShardExpectation
 from detnewton.training.scheduler.messages import ShardFingerprints
-from detnewton.training.scheduler.registry import ShardRegistry
+from detnewton.training.scheduler.registry import ShardRegistry, find_write_time
 from detnewton.training.scheduler.workers import Worker
 
 _MANIFEST_REMEDY = "run `detnewton manifest --write` and put that _manifest.json in the replicas' snapshots.root"
@@ -143,6 +143,13 @@ class ShardVerifier:
         old_file = designated and registry.describe_other_cycle_file(
             name, designated.files, designated.listing_digest, designated.marker_key, designated.marker_time_ns
         )
+        write_time_ns = find_write_time(designated.files, designated.marker_time_ns) if designated else 0
+        if designated and registry.is_next_cycle(name, write_time_ns):
+            cause = (
+                f"shard {name!r} was rewritten on worker {designated.worker.name!r} after its snapshot name's next "
+                "period began; if that is a correction, submit the retrain again"
+            )
+            is_listed, verification.rejections[designated.worker] = False, dict.fromkeys(designated.files, cause)
 
         def has_standby_copy(paths: Set[str]) -> bool | None:
             if any(file.path in paths for copy in self._copies if copy.worker.is_connected for file in copy.files):
@@ -151,7 +158,7 @@ class ShardVerifier:
 
         if designated and is_listed and not old_file:
             listing = ShardRegistration(designated.worker.name, designated.listing_digest, designated.report.files)
-            listing = replace(listing, marker_key=designated.marker_key)
+            listing = replace(listing, marker_key=designated.marker_key, write_time_ns=write_time_ns)
             registry.record_listing(name, designated.files, listing, has_standby_copy)
         if registration := registry.get_registration(name):
             verification.expected_fingerprints, verification.lister = registration.fingerprints, registration.worker
