@@ -1,10 +1,12 @@
 """Open bugs of shards on the workers' disks. In memory."""
 
 import pytest
+from msgspec.structs import replace
 
+from detnewton.formats.registrations import ShardRegistration
 from testing.known_issues import check_expectation, expect_known_issue
 from tests.training.private_disks import CURRENT, FIRST, LATER_REQUEST, PrivateDiskRetrain
-from tests.training.shard_disks import SHARDS, DiskCluster, Writer
+from tests.training.shard_disks import NAME, SHARDS, DiskCluster, Writer
 
 
 class UncheckedCluster(DiskCluster):
@@ -33,6 +35,28 @@ def test_recurring_name_does_not_publish_the_files_of_an_earlier_cycle(cause):
         for shard in SHARDS:
             writer.deliver_files(shard)
     cluster.fire_schedule(3)
+    cluster.run_attempt()
+    check_expectation(cluster.publication_count == 1, cluster.retrain.attempt.state)
+
+
+@expect_known_issue("release 0.5.0 has stored no version of each file")
+def test_partly_rewritten_shard_is_not_published_in_the_first_cycle_after_an_upgrade():
+    cluster = UncheckedCluster(writer := Writer(0))
+    deliver_hour(writer)
+    cluster.fire_schedule(1)
+    cluster.run_attempt()
+    assert cluster.publication_count == 1
+    stored = cluster.state.registrations[NAME]
+    shards = {
+        name: ShardRegistration(item.worker, item.listing_digest, item.fingerprints)
+        for name, item in stored.value.shards.items()
+    }
+    stored = replace(stored, value=replace(stored.value, shards=shards), cycles={})
+    cluster.state = replace(cluster.state, registrations={NAME: stored})
+    for shard in SHARDS:
+        writer.create_files(shard, indices=[0])
+        writer.deliver_files(shard, writes_marker=False)
+    cluster.fire_schedule(2)
     cluster.run_attempt()
     check_expectation(cluster.publication_count == 1, cluster.retrain.attempt.state)
 

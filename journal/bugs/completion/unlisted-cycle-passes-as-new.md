@@ -17,5 +17,6 @@ than their period anyway. Times before the year 2000 are taken for placeholders.
 
 **Tests.** `test_files_of_a_cycle_without_a_retrain_are_not_taken_for_the_next` in `tests/nodes/coordinator/test_recurring_files.py`, and the last test of `test_registered_windows.py`.
 The simulated writer dated every file at its first midnight, and now dates them in their hour.
+`test_recurring_name_does_not_publish_the_files_of_an_earlier_cycle` in `tests/training/test_known_issues.py` is an expected failure for the limit.
 
 **Cost.** Recurring names in a local time over 12 hours ahead of UTC need their zone in the pattern. A storage clock that is 12 hours behind stops such a schedule, with that reason.

@@ -10,7 +10,8 @@ state and one clock are the same in both cases.
 is lowered only if a majority with at least one peer agrees with the leader, or if the due name is the one in service, whose next files are newer by either
 clock. A leader that a majority contradicts resigns before it fires a due time.
 
-**Limit.** If the clocks of a majority are wrong together, no replica can tell.
+**Limit.** If the clocks of a majority are wrong together, no replica can tell: their clocks and the stored state are the same as when those clocks are right, and an earlier
+leader's was ahead. Refusing there stops a healthy schedule. `test_majority_whose_clocks_are_behind_publishes_no_skipped_hour` in `tests/control/test_known_issues.py` is an expected failure.
 
 **Test.** `test_leader_whose_clock_is_behind_does_not_publish_an_hour_that_was_skipped` in `tests/control/test_recurring_names.py`, and
 `tests/nodes/coordinator/test_peer_clocks.py`.

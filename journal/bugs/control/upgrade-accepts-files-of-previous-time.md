@@ -20,5 +20,6 @@ bytes. Whether the second was rewritten with the same bytes, as an empty part is
 So the first time after the upgrade waits only for shards that are wholly unchanged. A name whose retrains have all expired has no derived summary either.
 
 **Test.** `tests/upgrade/test_published_files.py`, and `test_restore_keeps_the_cycle_of_a_recurring_name_of_release_0_5`.
+`test_partly_rewritten_shard_is_not_published_in_the_first_cycle_after_an_upgrade` in `tests/training/test_known_issues.py` is an expected failure.
 
 **Cost.** The first term reads one checkpoint for each model with a recurring name (not measured). In the first cycle, a marker that was staged before the last round needs `--allow-older`.

@@ -23,7 +23,7 @@ promises to train in the first case within a finite time, so any rule does the s
 A file that appears before the publication restarts the retrain, and a repeated request afterwards trains on all files.
 
 **Tests.** `test_snapshot_with_a_running_job_waits_for_its_marker` and `test_first_snapshot_waits_for_the_file_count_that_its_names_state`
-in `tests/nodes/coordinator/test_listing_completeness.py`. `test_half_written_first_snapshot_is_incomplete` is an expected failure.
+in `tests/nodes/coordinator/test_listing_completeness.py`. `test_train_refuses_a_snapshot_that_has_only_its_first_part` in `tests/datasets/test_known_issues.py` is an expected failure.
 
 **Cost.** One more listing of each directory of an unmarked snapshot, and of `train`'s input. Not measured. A cluster needs a
 `_SUCCESS` file to train on a deliberate sample of files whose names state a count.

@@ -21,3 +21,4 @@ Another such model found that with `dt=%Y-%m-%d/hour=%N`, one row of hour 23 com
 A counter whose key names hours, minutes or seconds now adds to that date. The test is `test_misdated_row_does_not_complete_an_hour_that_is_a_counter`, and no request is added.
 
 **What remains.** A counter such as `batch` states no time. The batches 1, 2 and one row of 99 are also the table of a stream that has finished batch 2 and begun batch 99.
+The case `batch` of that test, in `tests/datasets/test_known_issues.py`, is an expected failure.

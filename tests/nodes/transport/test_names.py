@@ -9,6 +9,7 @@ import pytest
 from detnewton.nodes.transport import dialer
 from detnewton.training.retrain.messages import RejectionReason
 from detnewton.training.scheduler.messages import WorkerProgress
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.waiting import wait_until_async
 from tests.network_faults.harness import build_allocation, build_assignment
 
@@ -84,6 +85,29 @@ async def test_later_process_takes_the_name_from_one_whose_clock_was_ahead(netwo
 
     await wait_until_async(lambda: later.allocation)
     assert replica.events == [("connect", name), ("disconnect", name), ("connect", name)]
+
+
+@expect_known_issue("its request equals that of a process that started later, with a clock that is behind")
+async def test_earlier_process_with_a_delayed_request_does_not_take_the_name(network, monkeypatch):
+    """They started 300 s and 600 s ago. The latter's request states the age 0 of its sending, and arrives now."""
+    replica, name = await network.start_replica(), "shard-0"
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            dialer,
+            "time",
+            SimpleNamespace(time_ns=lambda: time.time_ns() - 300 * 10**9, monotonic=lambda: time.monotonic() - 300),
+        )
+        network.start_scripted_worker(name, [replica.url])
+    await wait_until_async(replica.get_routes)
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            dialer, "time", SimpleNamespace(time_ns=lambda: time.time_ns() - 600 * 10**9, monotonic=time.monotonic)
+        )
+        network.start_scripted_worker(name, [replica.url])
+    await wait_until_async(
+        lambda: len(replica.events) >= 3 or replica.hub.refusal_counts[RejectionReason.DUPLICATE_WORKER]
+    )
+    check_expectation(replica.events == [("connect", name)], replica.events)
 
 
 async def test_stated_age_includes_a_slow_connection_setup(network, monkeypatch):
