@@ -246,6 +246,7 @@ class History:
             run_periodically("recording evictions", self._record_evictions, _EVICTION_POLL_INTERVAL_SECONDS),
             run_periodically("the catch-up", self._resume_catch_up, _POLL_INTERVAL_SECONDS),
             run_periodically("archive repair", repair_recent_versions, _POLL_INTERVAL_SECONDS),
+            run_periodically("archive repair", self._archive.repair_spare_blobs, _POLL_INTERVAL_SECONDS),
             run_periodically("archive repair", repairer.repair_all_files, maintenance_seconds, maintenance_seconds),
             run_periodically("garbage collection", collector.collect_garbage, maintenance_seconds, maintenance_seconds),
             run_periodically("garbage collection", collector.collect_superseded_uploads, _POLL_INTERVAL_SECONDS),

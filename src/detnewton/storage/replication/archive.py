@@ -16,7 +16,7 @@ from detnewton.storage.log.documents import Root, decode_root
 from detnewton.storage.log.entry import EncodedEntry
 from detnewton.storage.log.head import Head
 from detnewton.storage.replication.entry_copy import copy_entries
-from detnewton.storage.replication.local import LocalArchive
+from detnewton.storage.replication.local import STORE_RESERVE_BYTES, LocalArchive
 from detnewton.storage.replication.peer import PeerArchive
 from detnewton.storage.replication.spare_documents import SpareDocuments
 
@@ -42,6 +42,7 @@ class Archive:
         self.document_blobs: Mapping[str, bytes] = {}
         """The root and the documents that the follower holds, from which even a single replica repairs its files."""
         self._spare_documents = SpareDocuments(self.index.spare_blobs)
+        self._spare_lock = asyncio.Lock()
 
     async def store_spare_blobs(self, blobs: Mapping[str, bytes]) -> None:
         """Call before the commit of a root and its documents, so that a power loss leaves two copies of each."""
@@ -49,9 +50,18 @@ class Archive:
             await self.local.run_write(partial(self._spare_documents.add_blobs, blobs))
 
     async def hold_document_blobs(self, blobs: Mapping[str, bytes]) -> None:
-        if not self.peers:
-            await self.local.run_write(partial(self._spare_documents.replace_blobs, blobs, set(self.document_blobs)))
-        self.document_blobs = blobs
+        async with self._spare_lock:
+            if not self.peers:
+                written_digests = set(self.document_blobs)
+                await self.local.run_write(partial(self._spare_documents.replace_blobs, blobs, written_digests))
+            self.document_blobs = blobs
+
+    async def repair_spare_blobs(self) -> None:
+        """Write the second copies for which the disk had no room. They leave the space that a commit needs."""
+        async with self._spare_lock:
+            if self.document_blobs and not self.peers:
+                add_blobs = self._spare_documents.add_absent_blobs
+                await self.local.run_write(partial(add_blobs, self.document_blobs, STORE_RESERVE_BYTES))
 
     def get_majority_expired_version(self) -> int:
         """No minority, whatever its clocks or settings, can raise the result."""

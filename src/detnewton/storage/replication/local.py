@@ -22,7 +22,7 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-_STORE_RESERVE_BYTES = 8 * 2**20
+STORE_RESERVE_BYTES = 8 * 2**20
 """The part of `min_free_bytes` that documents may not use."""
 
 
@@ -135,7 +135,7 @@ class LocalArchive:
         """
         blobs, min_free_bytes = self.index.blobs, self._config.min_free_bytes
         if uses_reserve:
-            min_free_bytes = min(min_free_bytes, _STORE_RESERVE_BYTES)
+            min_free_bytes = min(min_free_bytes, STORE_RESERVE_BYTES)
         if is_upload:
             if self._upload_sequence_number != (sequence_number := self.index.state.head.sequence_number):
                 self._upload_sequence_number, self._uploaded_digests = sequence_number, set()
@@ -151,7 +151,7 @@ class LocalArchive:
             try:
                 blobs.check_free_space(byte_count + min_free_bytes)
             except OSError:
-                blobs.check_free_space(min(min_free_bytes, _STORE_RESERVE_BYTES))
+                blobs.check_free_space(min(min_free_bytes, STORE_RESERVE_BYTES))
                 retained_digests = blobs.retain_intact_blobs(chunks_by_digest)
                 added_bytes = byte_count - sum(map(blobs.get_size, retained_digests))
                 try:

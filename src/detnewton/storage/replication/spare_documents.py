@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Iterator, Mapping, Set
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from detnewton.files import create_directory
 from detnewton.storage.blobs.store import BlobDirectory
@@ -34,6 +34,14 @@ class SpareDocuments:
             for digest in present_digests - blobs.keys():
                 self._blobs.get_path(digest).unlink()
             self.add_blobs({digest: blobs[digest] for digest in blobs.keys() - (written_digests & present_digests)})
+
+    def add_absent_blobs(self, blobs: Mapping[str, bytes], reserved_bytes: int) -> None:
+        """Repeat a failed write, unless it would leave less than `reserved_bytes` free. A failure is not logged."""
+        with suppress(OSError):
+            create_directory(self._blobs.path)
+            if absent_digests := blobs.keys() - self._blobs.list_digests():
+                self._blobs.check_free_space(sum(len(blobs[digest]) for digest in absent_digests) + reserved_bytes)
+                self._blobs.write_blobs({digest: [blobs[digest]] for digest in absent_digests})
 
     @contextmanager
     def _log_failure(self) -> Iterator[None]:
