@@ -16,6 +16,7 @@ from detnewton.config.security import SecurityConfig
 from detnewton.security.authority import create_credentials
 from detnewton.security.credentials import load_replica_credentials
 from detnewton.security.tls import create_server_context
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.retrains import publish_retrain
 from testing.rolling_deployment import run_rolling_deployment
 from testing.snapshot_files import write_hour
@@ -114,3 +115,13 @@ def test_token_is_not_sent_to_a_learned_url(start_server, tmp_path, given_author
     with pytest.raises(UnavailableError):
         pool.read("/")
     assert not added.tokens
+
+
+@expect_known_issue("only a response lists the current replicas")
+def test_client_that_is_idle_during_a_replacement_reaches_the_added_replica(start_server, tmp_path):
+    removed, added = start_server(), start_server()
+    pool = create_pool(removed, tmp_path)
+    removed.status = 503
+    with contextlib.suppress(UnavailableError):
+        pool.read("/")
+    check_expectation(added.tokens, added.tokens)

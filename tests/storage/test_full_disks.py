@@ -1,13 +1,14 @@
 """A full disk makes its replica unready. A record that is too large for a disk with room does not."""
 
 import shutil
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
-from detnewton.storage.errors import CommitDelayedError
+from detnewton.storage.errors import CommitDelayedError, HistoryUnavailableError
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.waiting import wait_until_async
 from tests.storage.replicas import EXPIRING, FENCE, append_id_model
 
@@ -105,3 +106,16 @@ async def test_replica_without_room_for_a_committed_record_is_unready(start_repl
     await wait_until_async(lambda: "the disk is full" in (small.history.problem or ""))
     free_bytes.clear()
     await wait_until_async(lambda: small.has_blobs(commit) and small.history.problem is None)
+
+
+@pytest.mark.parametrize(
+    "free_byte_count", [9 * 2**20, pytest.param(7 * 2**20, marks=expect_known_issue("the store keeps 8 MiB"))]
+)
+async def test_nearly_full_disk_can_be_pruned(start_replicas, free_bytes, free_byte_count):
+    (replica,) = await start_replicas(1, min_free_bytes=MIN_FREE_BYTES, **EXPIRING)
+    for content in (b"old", b"new"):
+        await append_id_model(replica, content)
+    free_bytes[replica.name], result = free_byte_count, None
+    with suppress(CommitDelayedError, HistoryUnavailableError):
+        result = await replica.log.coefficients.prune_files(2, FENCE)
+    check_expectation(result == (1, len(b"old")), result)

@@ -12,6 +12,7 @@ from detnewton.client.endpoint import Endpoint
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.deployment import load_config
 from testing.commands import COMMAND, run_command, run_successfully
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.processes import run_process
 from testing.rolling_deployment import reserve_port_pair
 from testing.waiting import wait_until
@@ -97,3 +98,16 @@ def test_empty_replicas_start_only_if_a_majority_has_its_first_machine(
         deployment.replace_replica(name, has_new_address)
     with deployment.run_replicas():
         assert wait_until(deployment.read_start_decision) == ("refused" if replaced_count > 1 else "started")
+
+
+@expect_known_issue("an empty disk with the same address and credentials equals a first start")
+def test_single_replica_starts_no_empty_history_after_its_disk_is_lost(create_deployment):
+    deployment = create_deployment(1)
+    with deployment.run_replicas():
+        deployment.create_client().set_schedule(interval_seconds=1234)
+    shutil.rmtree(load_config(deployment.config_path).coordinators[0].data_directory)
+
+    command = [*COMMAND, "coordinator", "--config", deployment.config_path, "--name", "replica-0"]
+    with run_process(command, signal.SIGTERM) as process:
+        decision = wait_until(lambda: "refused" if process.poll() else deployment.read_start_decision())
+    check_expectation(decision == "refused", decision)

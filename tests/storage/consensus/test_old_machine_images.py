@@ -73,6 +73,23 @@ def test_pair_restarts_without_the_evicted_replica_unless_both_machines_have_reb
     assert replicas.read_version("a") == 1
 
 
+@expect_known_issue("without a boot record, the pair equals two images from before a growth")
+def test_rebooted_pair_restarts_without_the_evicted_replica(start_replica_set):
+    replicas = start_replica_set(timeouts=TIMEOUTS)
+    evict_third_replica(replicas)
+    cluster_id = get_cluster_id(replicas)
+    replicas.kill_replicas("ab")
+    simulate_reboot(replicas, "ab", cluster_id)
+    replicas.start_replicas("ab")
+
+    def read_decisions():
+        problems = [replicas.get_problem(name) or "" for name in "ab"]
+        return (not any(problems) or all(REFUSAL in problem for problem in problems)) and problems
+
+    problems = wait_until(read_decisions)
+    check_expectation(not any(problems), problems)
+
+
 @pytest.mark.parametrize(
     ("rebooted_names", "moved_names"),
     [("", ""), ("ab", ""), pytest.param("", "ab", marks=expect_known_issue("the former machines have seen no growth"))],
