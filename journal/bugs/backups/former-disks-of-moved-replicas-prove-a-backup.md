@@ -12,5 +12,6 @@ address. So a ready replica of the same cluster now counts even against a disk f
 **Limit.** If every replica got a new disk at its former address and none is ready, the former disks equal those of a stopped deployment.
 
 **Tests.** The two tests of former disks in `tests/storage/test_stale_sources.py`.
+`test_former_disks_of_all_replicas_are_no_source_while_no_successor_is_ready` in `tests/storage/test_known_issues.py` is an expected failure.
 
 **Cost.** Every backup asks the replicas, which takes up to 15 s if they are cut off or have no quorum.

@@ -10,4 +10,5 @@ waits for no unreachable address.
 
 **Test.** `tests/client/test_added_replicas.py`. The former expected failure used plain HTTP, where no CA vouches for a URL, so it was replaced by the same steps over TLS, with a write and a follower.
 
-**Cost.** About 30 bytes for each replica in each response. A client that was given one replica no longer fails when that one does. One that sends no request during the whole replacement is still stranded.
+**Cost.** About 30 bytes for each replica in each response. A client that was given one replica no longer fails when that one does. One that sends no request during the whole replacement is still stranded:
+`test_client_that_is_idle_during_a_replacement_reaches_the_added_replica` is an expected failure.

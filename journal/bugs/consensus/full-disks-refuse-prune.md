@@ -14,4 +14,4 @@ Those small commits can take the disks below `min_free_bytes`. So an unready rep
 **Test.** `test_disks_without_room_for_a_usual_file_stay_ready_and_can_be_pruned` and the test after it, in `tests/storage/test_full_disks.py`.
 The first replaces a test that required the replica to become unready.
 
-**Cost.** An optional field in the replicas' state reports, which release 0.5.0 ignores. No command works on disks with less than 8 MiB free.
+**Cost.** An optional field in the replicas' state reports, which release 0.5.0 ignores. No command works on disks with less than 8 MiB free, for which `test_nearly_full_disk_can_be_pruned` has an expected failure.

@@ -11,7 +11,7 @@ tie. It received the corrupt leader's database, and then counted as an independe
 **Fix.** A member starts to break a tie only if its log reaches the others' newest snapshot, so that it builds its database itself.
 Otherwise all answer 503, and it says that it is too far behind to decide.
 
-**Open.** The cluster then needs an operator, because nothing shows which of the two databases is intact.
+**Open.** The cluster then needs an operator, because [nothing shows which of the two databases is intact](corrupt-database-beside-evicted-replica.md).
 A [later fix](etcd-crash-lets-paused-replica-outvote.md) marks the copies.
 
 **Test.** `test_replica_that_is_behind_the_log_does_not_vote_with_a_copy_of_a_damaged_database` in

@@ -25,7 +25,7 @@ that record, and a restored image has no record.
 | The inode and change time of a file | A directory that is moved back, or a volume's snapshot, keeps both |
 | A lease, with a growth that waits for its end | A lease that outlasts a reboot delays growths by as long, and depends on the clocks |
 
-**Test.** `tests/storage/consensus/test_old_machine_images.py`.
+**Test.** `tests/storage/consensus/test_old_machine_images.py`. Its expected failures show the limit and the cost below.
 
 **Limit.** If both replicas moved to other machines, the former machines keep their records until they reboot. Only the first fix protects against starting both again.
 The former machines hold the same bytes, in memory and on disk, as those of a pair that stopped beside a dead replica and restarts. The cluster cannot refuse the growth instead,
