@@ -55,6 +55,7 @@ No case of the built rule is unsafe:
 
 The stuck cases that I read have four replicas and a lost disk. For a while the model counted an even set as an interrupted change.
 A review showed that all 186 are settled states, so they are an open liveness defect, and the model reports them as stuck again.
+A [later run](../bugs/consensus/stop-during-membership-change-needs-operator.md) has none.
 The model has one Raft term, and no corrupt or full disks.
 
 "Interrupted" cases lose nothing, but need an operator: all replicas stop in the middle of a membership change. Those that I read
