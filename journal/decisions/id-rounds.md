@@ -19,7 +19,7 @@ would send 200 MB again on every subscribed path. A request now names digests, a
 one round trip in each round, and no state in the hub. Messages above 4 MiB use chunks of 128 KiB; that gain was not measured by itself.
 
 **The record has one total, not each site's sum.** Four sums would be four times the bytes. The price is that P5 starts from the
-total: each addition rounds to float32, so another grouping gives other last bits. The fault checker compares the total with
+total, which is [rounded once](../bugs/optimizer/id-step-depends-on-grouping.md), whatever the grouping. The fault checker compares the total with
 the parts that it saw on the wire.
 
 **Timeouts.** A worker's reports queue behind its own upload, and a site's behind its relay's. Interleaving messages would need a

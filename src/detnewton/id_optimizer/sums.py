@@ -2,6 +2,8 @@
 
 import math
 from collections.abc import Callable, Sequence
+from functools import partial
+from itertools import islice
 from typing import TypeVar
 
 import msgspec
@@ -13,10 +15,18 @@ from detnewton.id_optimizer.task import IdTask
 from detnewton.numerics.ids.key_counts import KeyCounts, merge_key_counts
 from detnewton.numerics.ids.sparse_vectors import ParentVotes, SparseSum, add_sparse_sums, merge_parent_votes
 from detnewton.numerics.parallel import map_in_threads
-from detnewton.numerics.summation import sum_rows
+from detnewton.numerics.summation import sum_with_remainder
 from detnewton.optimizer.task import count_hessian_values, is_bounded
 
 _Item = TypeVar("_Item")
+_Result = TypeVar("_Result")
+
+
+class SumRemainders(msgspec.Struct, frozen=True, eq=False):
+    """What rounding has dropped from `IdSums.list_sparse_sums` and `IdSums.list_dense_sums`."""
+
+    sparse: list[SparseSum]
+    dense: list[np.ndarray]
 
 
 class IdSums(msgspec.Struct, frozen=True, kw_only=True, eq=False):
@@ -42,10 +52,19 @@ class IdSums(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     dropped_row_count: int = 0
     field_sums: dict[int, FieldSums] = {}
     """For those of `IdTask.list_profiled_ages` that have rows. Weights are those in the files."""
+    remainders: SumRemainders | msgspec.UnsetType = msgspec.UNSET
+    """Only of a partial sum, so no record has them. A leader of release 0.5.0 ignores them."""
+
+    def list_sparse_sums(self) -> list[SparseSum]:
+        return [*self.gradients, *self.curvatures, *self.regression_sums]
+
+    def list_dense_sums(self) -> list[np.ndarray]:
+        return [self.head_gradient, self.coarse_hessian, self.dense_hessian]
 
     def count_bytes(self) -> int:
         """Return the size of the arrays."""
-        sums = [*self.gradients, *self.curvatures, *self.regression_sums, *(item.surpluses for item in self.votes)]
+        remainders = self.remainders or SumRemainders([], [])
+        sums = [*self.list_sparse_sums(), *remainders.sparse, *(item.surpluses for item in self.votes)]
         return (
             sum(len(item.bitmap) + item.values.nbytes for item in sums)
             + sum(len(item.parents) for item in self.votes)
@@ -54,6 +73,7 @@ class IdSums(msgspec.Struct, frozen=True, kw_only=True, eq=False):
             + sum(item.modes.entries.nbytes + item.term_sums.nbytes for item in self.field_sums.values())
             + self.coarse_hessian.nbytes
             + self.dense_hessian.nbytes
+            + sum(array.nbytes for array in remainders.dense)
         )
 
     def is_well_formed(self, task: IdTask) -> bool:
@@ -71,6 +91,11 @@ class IdSums(msgspec.Struct, frozen=True, kw_only=True, eq=False):
             (self.coarse_hessian, count_hessian_values(coarse_dimension)),
             (self.dense_hessian, count_hessian_values(task.dense.dimension) * task.needs_dense_hessian),
         ]
+        if self.remainders:
+            if len(self.remainders.dense) != len(dense_sums := self.list_dense_sums()):
+                return False
+            expected_sums.append((self.remainders.sparse, [item.length for item in self.list_sparse_sums()]))
+            expected_arrays += zip(self.remainders.dense, map(len, dense_sums), strict=True)
         return (
             len(self.key_counts) == (0 if task.layout else task.field_count)
             and all(counts.is_well_formed() for counts in self.key_counts)
@@ -92,27 +117,35 @@ class IdSums(msgspec.Struct, frozen=True, kw_only=True, eq=False):
         )
 
 
-def add_id_sums(parts: Sequence[IdSums], thread_count: int = 1) -> IdSums:
-    """Return the sum of well-formed answers to one task. `parts` are not modified."""
-    if len(parts) == 1:
+def add_id_sums(parts: Sequence[IdSums], thread_count: int = 1, *, is_partial: bool = False) -> IdSums:
+    """Return the sum of well-formed answers to one task. `parts` are not modified.
+
+    A sum that `is_partial` keeps its remainders, so that the total is rounded once, whatever the grouping (P5).
+    """
+    if len(parts) == 1 and (is_partial or not parts[0].remainders):
         return parts[0]
 
-    def add_lists(add_items: Callable[[Sequence[_Item]], _Item], lists: list[list[_Item]]) -> list[_Item]:
+    def add_lists(add_items: Callable[[Sequence[_Item]], _Result], lists: list[list[_Item]]) -> list[_Result]:
         return list(map_in_threads(add_items, zip(*lists, strict=True), min(thread_count, len(lists[0]))))
 
-    hessian, samples = parts[0].coarse_hessian.copy(), [part.sample for part in parts if part.sample]
-    for part in parts[1:]:
-        hessian += part.coarse_hessian
+    samples = [part.sample for part in parts if part.sample]
+    sparse_sums = add_lists(partial(add_sparse_sums, keeps_remainder=is_partial), list(map(_list_sparse_terms, parts)))
+    dense_terms = [part.list_dense_sums() for part in parts] + [p.remainders.dense for p in parts if p.remainders]
+    dense_sums = list(map(sum_with_remainder, zip(*dense_terms, strict=True)))
+    remainders = SumRemainders([terms[-1] for terms in sparse_sums], [terms[-1] for terms in dense_sums])
+    head_gradient, coarse_hessian, dense_hessian = (terms[0] for terms in dense_sums)
+    rounded_sums = (terms[0] for terms in sparse_sums)
+    gradients, curvatures = (list(islice(rounded_sums, len(s))) for s in (parts[0].gradients, parts[0].curvatures))
     return IdSums(
         key_counts=add_lists(merge_key_counts, [part.key_counts for part in parts]),
         sample=merge_key_samples(samples) if samples else None,
-        gradients=add_lists(add_sparse_sums, [part.gradients for part in parts]),
-        head_gradient=sum_rows(np.array([part.head_gradient for part in parts])),
-        curvatures=add_lists(add_sparse_sums, [part.curvatures for part in parts]),
+        gradients=gradients,
+        head_gradient=head_gradient,
+        curvatures=curvatures,
         votes=add_lists(merge_parent_votes, [part.votes for part in parts]),
-        regression_sums=add_lists(add_sparse_sums, [part.regression_sums for part in parts]),
-        coarse_hessian=hessian,
-        dense_hessian=sum_rows(np.array([part.dense_hessian for part in parts])),
+        regression_sums=list(rounded_sums),
+        coarse_hessian=coarse_hessian,
+        dense_hessian=dense_hessian,
         extremes=np.max([part.extremes for part in parts], axis=0),
         trace=math.fsum(part.trace for part in parts),
         dropped_row_count=sum(part.dropped_row_count for part in parts),
@@ -120,4 +153,10 @@ def add_id_sums(parts: Sequence[IdSums], thread_count: int = 1) -> IdSums:
             age: combine_field_sums([part.field_sums[age] for part in parts if age in part.field_sums])
             for age in sorted({age for part in parts for age in part.field_sums})
         },
+        remainders=remainders if is_partial else msgspec.UNSET,
     )
+
+
+def _list_sparse_terms(sums: IdSums) -> list[tuple[SparseSum, ...]]:
+    """Return each of `sums.list_sparse_sums`, with its remainder if it has one."""
+    return list(zip(sums.list_sparse_sums(), *([sums.remainders.sparse] if sums.remainders else []), strict=True))

@@ -1,7 +1,7 @@
 """Sums and products whose results do not depend on the BLAS kernel or on cancellation."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -45,6 +45,15 @@ def add_with_error(left: np.ndarray, right: np.ndarray) -> tuple[np.ndarray, np.
     total = left + right
     right_part = total - left
     return total, (left - (total - right_part)) + (right - right_part)
+
+
+def sum_with_remainder(arrays: Sequence[np.ndarray]) -> tuple[np.ndarray, np.ndarray]:
+    """Return the rounded sum of `arrays`, as if accumulated in about 100 bits, and the exact sum less that."""
+    total, remainder = arrays[0], np.zeros(len(arrays[0]))
+    for array in arrays[1:]:
+        total, error = add_with_error(total, array)
+        remainder += error
+    return add_with_error(total, remainder)
 
 
 def multiply_with_error(left: np.ndarray, right: np.ndarray) -> tuple[np.ndarray, np.ndarray]:

@@ -124,8 +124,8 @@ def lengthen_id_step():
 def count_id_sums_twice():
     """The leader adds the first part's id sums again, in the round that counts the keys."""
     add_id_sums = collector.add_id_sums
-    collector.add_id_sums = lambda parts, *arguments: add_id_sums(
-        parts + parts[:1] * bool(parts[0].key_counts), *arguments
+    collector.add_id_sums = lambda parts, *arguments, **options: add_id_sums(
+        parts + parts[:1] * bool(parts[0].key_counts), *arguments, **options
     )
 
 

@@ -53,7 +53,7 @@ def combine_answers(tag: RoundTag, answers: list[WorkerAnswer], thread_count: in
         contributions=[a.contribution for a in answers],
         parts=[a.part for a in answers],
         hessian=total,
-        id_sums=add_id_sums(id_sums, thread_count) if id_sums else None,
+        id_sums=add_id_sums(id_sums, thread_count, is_partial=True) if id_sums else None,
     )
 
 

@@ -28,7 +28,7 @@ WORKER_COUNT_HEADER = "Detnewton-Worker-Count"
 
 # An inventory, an allocation or a progress report of 250,000 splits, at 250 bytes each, fits in this size.
 _BASE_MESSAGE_BYTES = 64 << 20
-MAX_ID_SUM_BYTES = 4 << 30
+MAX_ID_SUM_BYTES = 8 << 30
 """Added to the upstream limit once a hub has sent the request of an id model. Round 0 has no bound on the keys."""
 _CONTRIBUTION_BASE_BYTES = 256 << 10
 _MAX_CONTRIBUTION_VECTOR_COUNT = 256

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from itertools import chain
 from typing import Self
 
 import msgspec
@@ -51,11 +52,19 @@ class SparseSum(msgspec.Struct, frozen=True, eq=False, array_like=True):
         )
 
 
-def add_sparse_sums(parts: Sequence[SparseSum]) -> SparseSum:
-    total = np.zeros(parts[0].length)
-    for part in parts:
-        part.add_to_array(total)
-    return SparseSum.from_array(total, math.fsum(part.error for part in parts))
+def add_sparse_sums(parts: Sequence[Sequence[SparseSum]], *, keeps_remainder: bool) -> list[SparseSum]:
+    """Each part, and the result, is a rounded sum and optionally its remainder, whose `error` is that of the pair.
+
+    A pair has 48 bits, so it is exact unless the terms of an id differ by a factor of about 2^24.
+    """
+    total, error = np.zeros(parts[0][0].length), math.fsum(part[-1].error for part in parts)
+    for term in chain.from_iterable(parts):
+        term.add_to_array(total)
+    terms = [SparseSum.from_array(total, error)]
+    if keeps_remainder:
+        total -= total.astype(np.float32)
+        terms.append(SparseSum.from_array(total, error))
+    return terms
 
 
 class ParentVotes(msgspec.Struct, frozen=True, eq=False, array_like=True):

@@ -82,11 +82,12 @@ class Collector:
         self._speculative_tasks.clear()
         return sorted(responses, key=get_part_key), dict(sorted(self._hessian_sums.items()))
 
-    def add_up_id_sums(self) -> IdSums | None:
+    def add_up_id_sums(self, *, is_partial: bool = False) -> IdSums | None:
         """Return the total of the counted parts, which `select_parts` completes. None for a dense model."""
         if not self._id_sums:
             return None
-        total = add_id_sums([self._id_sums[key] for key in sorted(self._id_sums)], self.thread_count)
+        parts = [self._id_sums[key] for key in sorted(self._id_sums)]
+        total = add_id_sums(parts, self.thread_count, is_partial=is_partial)
         self._id_sums, self._pending_id_bytes = {min(self._id_sums): total}, 0
         return total
 
@@ -113,7 +114,7 @@ class Collector:
             self._id_sums[get_part_key(first_response)] = submission.id_sums
             self._pending_id_bytes += submission.id_sums.count_bytes()
             if self._pending_id_bytes > _MAX_PENDING_ID_BYTES:
-                self.add_up_id_sums()
+                self.add_up_id_sums(is_partial=True)
         if hessian is not None:
             if site not in self._hessian_sums:
                 self._hessian_sums[site] = np.zeros(len(hessian))
