@@ -162,9 +162,9 @@ class ExplicitObjective:
     def compute_value(self, point):
         return self.compute_loss(point) + self.penalties @ point**2 / 2
 
-    def find_optimum(self):
-        """Newton's method from 0, with conjugate gradients and step halving."""
-        point = np.zeros(len(self.penalties))
+    def find_optimum(self, start=0.0):
+        """Newton's method from `start`, with conjugate gradients and step halving."""
+        point = np.zeros(len(self.penalties)) + start
         for _ in range(200):
             (step, decrement), value = self._solve_newton_step(point), self.compute_value(point)
             if decrement < 1e-13 * value:

@@ -136,6 +136,16 @@ def test_a_gap_that_cannot_be_certified_ends_with_its_cause(problem, options, ex
     assert re.search(expected, result.failure), result.failure
 
 
+@pytest.mark.parametrize("magnitude", [1, 30, 1000])
+def test_offsets_of_both_signs_converge(magnitude):
+    generator = np.random.default_rng(0)
+    offsets = magnitude * generator.choice([-1.0, 1.0], ROW_COUNT) + generator.normal(size=ROW_COUNT)
+    fit = fit_problem(problem := change_problem(offsets=offsets))
+    assert fit.updates[-1].dense.failure is None
+    objective = ExplicitObjective(problem, fit.updates[-1].state.id_l2)
+    assert objective.compute_value(point := objective.convert_fit(fit)) <= objective.find_optimum(point) * (1 + 1e-6)
+
+
 def test_bad_input_is_refused():
     with pytest.raises(MissingClassError, match="no clicks"):
         fit_problem(change_problem(labels=np.zeros(ROW_COUNT)))

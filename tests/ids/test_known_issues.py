@@ -51,14 +51,6 @@ def test_sparse_vector_with_timestamps_converges():
     check_expectation(result.failure is None, result.failure)
 
 
-@pytest.mark.parametrize("magnitude", [1, pytest.param(1000, marks=expect_known_issue("every row is saturated"))])
-def test_offsets_of_both_signs_converge(magnitude):
-    generator = np.random.default_rng(0)
-    offsets = magnitude * generator.choice([-1.0, 1.0], ROW_COUNT) + generator.normal(size=ROW_COUNT)
-    result = fit_problem(dataclasses.replace(generate_problem(ROW_COUNT), offsets=offsets)).updates[-1].dense
-    check_expectation(result.failure is None, result.failure)
-
-
 @expect_known_issue("the check of shuffled ids needs a model in service")
 def test_first_window_skips_an_hour_with_shuffled_ids_that_rarely_repeat(cluster):
     for hour in range(3):

@@ -35,6 +35,8 @@ _MAX_TAIL_SHARE = 0.6
 """A coarse step follows once the ids outside the heads account for at most this share of the tolerance."""
 _CHECKED_BOUND = 30 * ID_GAP_TOLERANCE
 """Below this, the next point may be certified, so its round sums the dense Hessian."""
+_MIN_CURVATURE_SHARE = 0.1
+"""Of the curvature at the click rate. Saturated rows have none, and a step's length would otherwise be 0."""
 _MIN_PREDICTED_DECREASE = 1e-28
 _MAX_WARM_LOSS_RATIO = 1.5
 """To the loss of the intercept alone."""
@@ -190,9 +192,9 @@ class _IdRound:
             pair_count, step = 0, self._step.compute_direction(kind, 0)
             slope = max(self._step.compute_slope(step), 0.0)
         # A step spreads the margins, which raises the mean probability of the rare class.
-        variance = slope / max(progress.curvature_sum, 1e-300)
+        assert state.dense.moments and state.dense.frame
+        variance = slope / max(progress.curvature_sum, _MIN_CURVATURE_SHARE * state.dense.frame.mean_curvature, 1e-300)
         length = 1 / (1 + math.sqrt(variance))
-        assert state.dense.moments
         decision = IdDecision(
             kind=kind,
             is_accepted=True,
