@@ -13,6 +13,7 @@ from detnewton.numerics.hessian import HessianBuilder
 from detnewton.numerics.panel_memory import PANEL_MEMORY
 from detnewton.numerics.row_block import RowBlock
 from detnewton.numerics.split_rows import build_split_rows
+from detnewton.optimizer.local_hessian import needs_bound
 from detnewton.optimizer.request import build_task
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
 from tests.optimizer.datasets import generate_rows, split_rows
@@ -89,3 +90,28 @@ def test_float64_panels_of_all_threads_fit_in_a_share_of_the_memory_limit(monkey
     design = np.column_stack([features, np.ones(len(features))])
     for result in results:
         np.testing.assert_allclose(np.tril(result.matrix), np.tril(design.T @ design / 4), atol=1e-3)
+
+
+def test_new_hessian_replaces_the_last_one_and_is_bounded_before_the_local_solve():
+    """The peak adds 4 matrices to the caches. It added 9 when the last Hessian and both solvers coexisted."""
+    features, labels = generate_rows(3000, FEATURE_COUNT)
+    rounds = Driver().run_retrain(split_rows(features, labels, 1), curvature="determinantal", max_rounds=5).rounds
+    task, reference = next(
+        (task, item.reference)
+        for item in rounds
+        if (task := build_task(item.state)).kind is RoundKind.DETERMINANTAL
+        and task.is_hessian_new
+        and needs_bound(task)
+    )
+    step, blob = WorkerStep("worker", "default", 1), encode_value(reference)
+    chunks = [WeightedRows(0, build_split_rows(features[:500], labels[:500]), 1.0)]
+    tracemalloc.start()
+    try:
+        step.evaluate(task, blob, 0, 500, chunks)
+        byte_count, _ = tracemalloc.get_traced_memory()
+        tracemalloc.reset_peak()
+        step.evaluate(task, blob, 1, 500, chunks)
+        _, peak_byte_count = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert (peak_byte_count - byte_count) / MATRIX_BYTES < 6

@@ -15,11 +15,15 @@ without that worker's 1% of the rows. The advised limit has a margin: the exact 
 
 **Open.** The vectors of several retrains are checked one at a time. If their sum does not fit, it exceeds the limit until the leader has
 [suspended some](many-models-beyond-memory-hardly-advance.md), and for as long as one of them is delayed. A leader or a relay of release 0.5.0 does not pass the size on.
-On real processes, that did not exceed the documented overhead: with five models at once, a worker with 300 MB peaked at 376 MB for 6 million ids each, at 386 MB if a slow link
-delayed their rounds, and at 520 MB for 12 million. Refusing the later request would fail a retrain that only needs to wait.
+With five models at once, a worker with 300 MB stayed within the documented overhead, at up to 520 MB for 12 million ids each. But when another site's worker was killed, which delayed
+four models with different vocabularies of 7.2 million ids, a worker with 100 MB peaked at 707 MB, where 500 MB are documented.
 The advice covers the request that was refused. A warm hour needs about twice as much as a cold one, and so can be refused again.
 
+**Failed attempt for the sum.** A worker left a request unfetched while the other retrains' vectors left no room for it. The four delayed models then peaked at 431 MB, and all were published.
+But a delayed retrain keeps its vectors. Beside one whose site was lost, a healthy model was still in round 2 after 100 s, where it otherwise took 12 s, so this was undone.
+Refusing the later request would fail that model too. A fix must free the vectors of a request that has been answered, and fetch them again for a further task. That was not tried.
+
 **Tests.** `test_vectors_take_the_memory_of_rows` and `test_vectors_above_the_limit_are_refused_with_the_limit_that_they_need` in `tests/nodes/worker/test_model_memory.py`,
-and `test_worker_fetches_no_vector_of_a_request_that_it_refuses`.
+and `test_worker_fetches_no_vector_of_a_request_that_it_refuses`. `test_vectors_of_concurrent_retrains_are_refused_if_their_sum_exceeds_the_limit` is an expected failure.
 
 **Cost.** Rows have about 24 bytes less for each id of a cold retrain, and 48 for a warm one (computed). Stored records are unchanged.

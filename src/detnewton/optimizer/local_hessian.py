@@ -43,10 +43,9 @@ class LocalHessian(NamedTuple):
         floor = self.sampling_factor
         if group is not None:
             shared = model.penalty + SHARED_CURVATURE * model.solver.matrix
-            lower_bound = self.sampling_factor * (model.subtract_rounding(self.mean) - self.surplus)
-            floor = min(
-                1.0, max(0.0, CholeskySolver(model.hessians[group] + shared).compute_floor(lower_bound + shared))
-            )
+            solver = CholeskySolver(model.hessians[group] + shared)
+            shared += self.sampling_factor * (model.subtract_rounding(self.mean) - self.surplus)
+            floor = min(1.0, max(0.0, solver.compute_floor(shared)))
         return np.array([floor, self.leverage, self.sampling_factor * self.lost_leverage])
 
 
@@ -112,7 +111,8 @@ class LocalHessianSum:
     def finish(self, weight_sum: float) -> LocalHessian:
         """The rows of the highest leverage are left out of the bound, for as long as they hold little curvature."""
         matrix = self._matrix if isinstance(self._matrix, np.ndarray) else np.zeros((self._dimension,) * 2)
-        mean = mirror_upper(matrix.T).T / (weight_sum or 1.0)
+        mean = mirror_upper(matrix.T).T
+        mean /= weight_sum or 1.0
         surplus = self._surplus / (weight_sum or 1.0)
         if isinstance(surplus, np.ndarray):
             mirror_upper(surplus.T)

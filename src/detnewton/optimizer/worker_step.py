@@ -152,6 +152,7 @@ class WorkerStep:
             source = (source_id, reference_blob, task.kind, task.row_source, task.frame.penalty.l2.tobytes())
             is_usable = key == self._hessian_key and row_count <= 2 * self._hessian_row_count
             if is_check or not is_usable or (task.is_hessian_new and source != self._hessian_source):
+                self._hessian, self._hessian_key, self._solvers = None, (), {}
                 hessian_sum = LocalHessianSum(model, task, row_count)
                 error_sum = SamplingErrorSum(model, hessian_sum.builder, task.candidates[0]) if is_check else None
         window_row_count = row_count * (task.frame.worker_count if task.frame else 1)
@@ -164,13 +165,13 @@ class WorkerStep:
             self._hessian_key, self._hessian_source, self._solvers = key, source, {}
         steps = np.zeros(0)
         if model is not None and self._hessian is not None:
-            if task.kind is RoundKind.DETERMINANTAL:
-                steps = self._solve_locally(task, model, terms, row_count)
             if task.is_hessian_new:
                 group = None if task.kind is RoundKind.POOLED else model.frame.get_group(self._site)
                 curvature = np.zeros(len(CurvatureField))
                 if needs_bound(task):
                     curvature = self._hessian.describe_curvature(model, group)
+            if task.kind is RoundKind.DETERMINANTAL:
+                steps = self._solve_locally(task, model, terms, row_count)
         contribution = Contribution(
             self._worker,
             source_id,
