@@ -140,6 +140,22 @@ def test_sweep_compares_no_candidate_that_has_a_reserved_label_as_a_feature(tmp_
     assert run_retrain(**grid[0].get_fields(), minimum_coverage=1.0).model.version == repeated[0].model.version
 
 
+def test_sweep_fails_if_a_column_of_ids_is_reserved_in_its_course(tmp_path, start_cluster):
+    columns = build_columns(2000, seed=0)
+    columns |= {"converted": columns["label"] * (columns["x0"] > 0), "campaign": (columns["x1"] * 5).astype(int)}
+    write_columns(tmp_path / "data" / "hour-0" / "part.parquet", columns).with_name("_SUCCESS").touch()
+    client = start_cluster(tmp_path / "data", "--workers", 1, "--holdout-fraction", 0.1, replica_count=1).client
+
+    def run_retrain(**fields):
+        retrain_id = client.submit_retrain("hour-0", publish=False, ids=["c*"], **fields)
+        return fetch_result(client, client.wait_for_retrain(retrain_id))
+
+    next(results := train_candidates(order_grid([1e-1, 1e-2], [0.0]), run_retrain, None))
+    client.wait_for_retrain(client.submit_retrain("hour-0", model="conversions", label="converted"))
+    with pytest.raises(DetnewtonError, match=r"only some candidates have the features .*converted"):
+        list(results)
+
+
 def test_sweep_after_a_compaction_trains_its_earlier_candidates_again(tmp_path, start_cluster):
     root = append_hours(tmp_path / "table", [1, 1, 2])
     client = start_cluster(root, "--workers", 1, "--holdout-fraction", 0.2, replica_count=1).client

@@ -99,3 +99,13 @@ def test_labels_outlast_a_deletion_by_a_leader_of_release_0_5():
     labels = decode_value(encode_value(world.state), ReleaseState).deleted_labels
     world.state = decode_value(encode_value(ReleaseState(labels | {"converted": "viewed"})), ClusterState)
     assert list_reserved_columns(world) == ("converted", "viewed")
+
+
+@pytest.mark.parametrize("is_configured", [False, True])
+def test_repeated_candidate_is_trained_again_after_the_configuration_reserves_a_label(is_configured):
+    world = World()
+    assert world.submit("hour-1", publish=False) and world.finish(RetrainState.CANDIDATE)
+    if is_configured:
+        world.config = replace(world.config, models={"conversions": ModelConfig(training={"label": "converted"})})
+    assert world.submit("hour-1", publish=False)
+    assert bool(world.state.list_unfinished()) == is_configured

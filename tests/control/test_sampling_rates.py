@@ -329,6 +329,21 @@ def test_recreated_model_keeps_the_rates_of_recurring_names(model, expected):
     assert list(find_rate_conflicts(world.state, request, {f"hour-{n}": 3600 * n for n in range(4)})) == expected
 
 
+@pytest.mark.parametrize(
+    ("where", "expected"),
+    [
+        ("label = 0 OR label = 1", ["hour-1"]),
+        ("country = 'de' AND (label = 0 OR label = 1)", ["hour-1"]),
+        ("(label = 0 AND x > 0) OR (label = 1 AND x > 0)", ["hour-1"]),
+        ("country = 'de' AND (label = 1 OR bucket = 0)", []),
+        ("NOT (label = 0 AND bucket > 0)", []),
+    ],
+)
+def test_rate_describes_the_files_unless_the_whole_condition_depends_on_the_label(where, expected):
+    world = publish_rates(("fast", 1, 0.5), where=where)
+    assert list(find_rate_conflicts(world.state, world.build_request("hour-2"), {"hour-1": 1})) == expected
+
+
 @pytest.mark.parametrize("model", ["default", "fast"])
 def test_backtest_ignores_the_rate_of_a_model_with_another_condition(model):
     world = publish_rates(("fast", 2, 0.25), where="label = 1 OR bucket = 0")

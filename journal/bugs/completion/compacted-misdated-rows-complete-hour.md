@@ -8,6 +8,8 @@
 
 **Fix.** The check uses the times of the files that the compaction has replaced. Once the log has dropped those commits, only the compaction's time is left. A copy-on-write update also gives rows a new time.
 
+**Failed attempt.** The test for keys that are ahead of the clock first kept the compactions' times. Such a table then published 0 of 6 periods once it was compacted; see `test_compacted_keys_of_a_zone_ahead_of_utc_complete_each_other`.
+
 **Test.** `test_compaction_keeps_the_write_time_of_rows` in `tests/datasets/tables/test_windows.py`.
 
 **Cost.** The check reads the commits back to the later partition's first file (not measured).

@@ -1,4 +1,4 @@
-# With a root of manifests, a recurring name published the previous day's files
+# With a root of manifests, a recurring name published the previous day's files (partly open)
 
 **Found by** a model that wrote none of the code, testing shards on the workers' own disks.
 
@@ -7,6 +7,10 @@
 **Cause.** One check of cycles used the root's files, and the other the workers' registrations. A manifest with hashes has neither.
 
 **Fix.** Such a snapshot's marker is compared and dated as a root's files are, and a manifest that equals the previous time's counts as the same files.
+
+**Failed attempt.** Windows first compared only the marker, so they took the previous day's manifest under a new one.
+
+**Still open.** A manifest in which only some shards are new passes. A hash cannot show that a file was not rewritten: an empty part has the same one every day.
 
 **Tests.** `test_recurring_name_waits_for_a_new_manifest_and_marker` and the test after it, in `tests/nodes/coordinator/test_private_disk_history.py`.
 

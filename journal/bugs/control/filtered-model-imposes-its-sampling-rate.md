@@ -17,6 +17,8 @@ If it changes under one condition, it still counts, because the files' rate has 
 The control state does not show whether that column is related to the label.
 `test_window_ignores_the_rate_of_a_model_that_samples_through_another_column` in `tests/control/test_known_issues.py` is an expected failure.
 
+**Failed attempt.** Testing each predicate alone took `label = 0 OR label = 1` for sampling, and a window mixed in sampled hours at a calibration of 1.47. The whole condition is now evaluated for both labels, under every truth value of up to 12 other predicates.
+
 **Tests.** `test_backtest_ignores_the_rate_of_a_model_with_another_condition` and `test_window_ignores_the_rate_of_a_model_that_samples_by_its_condition` in `tests/control/test_sampling_rates.py`,
 and `test_window_keeps_an_hour_that_another_model_has_sampled_by_its_condition` in `tests/cli/test_backtest_rates.py`.
 

@@ -10,6 +10,8 @@
 
 **Failed attempt.** Restarting for every change of any snapshot [starved long retrains](older-rewrites-starve-retrain.md).
 
+**Failed attempt.** Any other listing first used up that restart, even after a `chmod` in the newest snapshot. Now only another key of an older snapshot does.
+
 **Still open.** A further change of an older snapshot, after the restarted attempt has read its rows, reaches only the next window. If every attempt meets a rewrite, either none is
 published or one has outdated rows, so each bound leaves such a case.
 

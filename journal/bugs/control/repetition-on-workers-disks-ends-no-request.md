@@ -12,4 +12,4 @@
 
 **Test.** `test_repetition_that_awaits_the_workers_listings_ends_an_earlier_request` in `tests/control/test_content_digests.py`.
 
-**Cost.** None.
+**Cost.** The earlier request also ends if the listings then show a correction. If the repetition fails on those files, neither is published until the earlier one is submitted again. Both report that, whereas the mistaken model had stayed silently.

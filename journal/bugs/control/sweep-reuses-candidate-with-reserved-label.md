@@ -8,6 +8,8 @@
 
 **Fix.** A candidate or a rejected model answers a repetition only if its attempt had reserved every present label. A sweep fails if its candidates' columns differ, as after a reservation in its course.
 
+**Failed attempt.** The first fix missed the labels that only the configuration reserves, and columns of ids. `test_repeated_candidate_is_trained_again_after_the_configuration_reserves_a_label` and `test_sweep_fails_if_a_column_of_ids_is_reserved_in_its_course` cover them.
+
 **Test.** `test_sweep_compares_no_candidate_that_has_a_reserved_label_as_a_feature` in `tests/cli/test_sweep.py`.
 
 **Cost.** After a new label is reserved, a repeated request for such a model trains once more.

@@ -6,7 +6,7 @@
 
 **Cause.** Any equality delete file was refused, although it applies only to data files of earlier commits.
 
-**Fix.** It is refused only if a selected data file has a lower sequence number.
+**Fix.** It is refused only if a data file of its partition has a lower sequence number. Comparing all selected files still refused inputs of several partitions.
 
 **Test.** `test_equality_deletes_that_precede_every_data_file_are_ignored` in `tests/datasets/tables/test_log_features.py`.
 

@@ -12,6 +12,10 @@ If an older snapshot then lacks its acceptance, the attempt returns to round 1, 
 
 **Rejected, on paper.** Judging every such snapshot in every window needs no content, but scores all older rows each hour, and blames them for any rejection.
 
+**Failed attempt.** That key first replaced the gate's only one, which also identifies the snapshots of the model in service. A returning worker then changed it, and no key of release 0.5.0 matched.
+A model that wrote none of the code showed that a partial hour's click rate stayed accepted, so that an hour 11.3% above the optimum passed, and that healthy hours were rejected for their units.
+Only the acceptance now uses the content; `test_follow_up_with_a_returned_shard_has_the_served_rows` covers that.
+
 **Test.** `test_rewritten_older_snapshot_is_judged_again` in `tests/nodes/coordinator/test_private_disk_history.py`.
 
 **Cost.** A retrain repeats its first rounds after such a rewrite. Each older snapshot of this kind is judged once more after the upgrade. Neither was measured.

@@ -11,6 +11,7 @@ from detnewton.cluster.training import TrainingResult
 from detnewton.errors import DetnewtonError, InputError, format_names
 from detnewton.formats.reports import Evaluation
 from detnewton.model import Model
+from detnewton.model.encoding import list_id_columns
 
 DEFAULT_L2_VALUES = (1e-1, 1e-2, 1e-3, 1e-4, 1e-5, 1e-6, 1e-7, 1e-8)
 DEFAULT_HOLDOUT_FRACTION = 0.1
@@ -82,7 +83,8 @@ def train_candidates(
         result = run_retrain(**fields)
         files_digests.add(result.files_digest)
         windows.append(set(result.model.older_snapshots))
-        columns.append(set[str]().union(*result.model.list_input_columns()))
+        id_names = {column.name for column in list_id_columns(result.model.id_fields)}
+        columns.append(id_names.union(*result.model.list_input_columns()))
         if result.model.converged:
             if result.held_out is None:
                 raise InputError("no row with a positive sample weight is held out: raise --holdout-fraction")

@@ -38,7 +38,7 @@ def is_in_service(state: ClusterState, retrain: Retrain, attempt: Attempt) -> bo
     return publication.chosen_version in (None, attempt.rounds[-1].version if attempt.rounds else attempt.version)
 
 
-def is_settled(state: ClusterState, retrain: Retrain, attempt: Attempt, files: FileSet) -> bool:
+def is_settled(draft: StateDraft, retrain: Retrain, attempt: Attempt, files: FileSet) -> bool:
     """Return whether another attempt on `files` would only reproduce the finished `attempt`, which still applies."""
     if attempt.files is None or attempt.shard_errors or attempt.lacks_coefficients:
         return False
@@ -46,11 +46,11 @@ def is_settled(state: ClusterState, retrain: Retrain, attempt: Attempt, files: F
     if attempt.files.digest != files.digest and not is_restriction:
         return False
     if attempt.state is RetrainState.PUBLISHED and retrain.request.publish:
-        return is_in_service(state, retrain, attempt)
+        return is_in_service(draft.state, retrain, attempt)
     is_scored = not retrain.request.publish and retrain.request.settings.holdout_fraction > 0
     if is_scored and attempt.files.table_version != files.table_version:
         return False  # A compaction may have changed the held-out rows, on which candidates are compared.
-    if not {retrain.request.settings.label, *attempt.reserved_columns}.issuperset(state.reserved_labels.values()):
+    if not set(attempt.reserved_columns).issuperset(list_reserved_columns(draft, retrain)):
         return False  # Its model may have a later label as a feature.
     return attempt.state is not RetrainState.FAILED
 
@@ -91,7 +91,7 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
         if attempt.files.snapshot_key != listing.snapshot_key:
             draft.update_attempt(retrain.id, verdicts={}, failed_check=None)  # They may rest on the replaced files.
     result = retrain.result
-    if result and not needs_worker_listings(result, listing) and is_settled(draft.state, retrain, result, listing):
+    if result and not needs_worker_listings(result, listing) and is_settled(draft, retrain, result, listing):
         report_outcome(draft, restore_result(draft, retrain))
         return
     if refusal := describe_site_loss(draft.state, request):  # The site was suspended after the admission.

@@ -60,7 +60,7 @@ def _apply_request(draft: StateDraft, command: SubmitRetrain) -> None:
         allows_older=command.allows_older,
         allows_label_change=command.allows_label_change,
     )
-    if previous and previous.is_finished and is_repetition(state, previous, command):
+    if previous and previous.is_finished and is_repetition(draft, previous, command):
         _confirm_publication(draft, previous, command)
         return
     if previous and previous.request.declared_content != request.declared_content:
@@ -69,28 +69,29 @@ def _apply_request(draft: StateDraft, command: SubmitRetrain) -> None:
     if previous and not previous.is_finished:
         _merge_request(draft, retrain, previous, command)
     else:
-        if not (is_content_check := _is_content_check(state, retrain, command.listing)):
+        may_repeat = _may_repeat_publication(draft, retrain, command.listing)
+        if not (is_content_check := may_repeat and _is_content_check(state, retrain)):
             admission.check_admission(state, retrain)
         enqueue_retrain(draft, retrain, command.listing)
         # Only the workers' listings are outstanding, and an earlier request must not publish meanwhile.
-        if not is_content_check and _may_repeat_publication(state, retrain, command.listing):
+        if may_repeat and not is_content_check:
             confirm_request(draft, retrain)
 
 
-def _may_repeat_publication(state: ClusterState, retrain: Retrain, files: Listing) -> bool:
+def _may_repeat_publication(draft: StateDraft, retrain: Retrain, files: Listing) -> bool:
     result = retrain.result
     if not (result and result.state is RetrainState.PUBLISHED and retrain.request.publish):
         return False
-    return isinstance(files, FileSet) and is_settled(state, retrain, result, files)
+    return isinstance(files, FileSet) and is_settled(draft, retrain, result, files)
 
 
-def _is_content_check(state: ClusterState, retrain: Retrain, files: Listing) -> bool:
-    """Return whether `retrain` repeats the model in service, unless the workers list other content.
+def _is_content_check(state: ClusterState, retrain: Retrain) -> bool:
+    """Return whether `retrain`, which may repeat the model in service, does so unless the workers list other content.
 
     The watermark then applies only once they do, in `record_content`, provided that it would end no queued retrain.
     """
     result, request = retrain.result, retrain.request
-    if not (result and result.content_digest and _may_repeat_publication(state, retrain, files)):
+    if not (result and result.content_digest):
         return False
     is_contended = any(other.is_runnable or other.allows_older for other in state.list_publishing(request.model))
     return not (is_contended or describe_site_loss(state, request))
@@ -139,16 +140,16 @@ def build_retrain(draft: StateDraft, request: TrainingRequest, origin: Origin) -
     )
 
 
-def is_repetition(state: ClusterState, finished: Retrain, command: SubmitRetrain) -> bool:
+def is_repetition(draft: StateDraft, finished: Retrain, command: SubmitRetrain) -> bool:
     """Return whether the outcome of `finished` also answers `command`."""
-    request, attempt, files = finished.request, finished.attempt, command.listing
+    state, request, attempt, files = draft.state, finished.request, finished.attempt, command.listing
     if not isinstance(files, FileSet) or (earlier_files := attempt.files) is None:
         return False
     if is_confirmed_since(command.revision, finished.request_revision):
         attempt = replace(attempt, shard_errors={})  # A delayed copy asks for no follow-up.
     elif needs_worker_listings(attempt, files):
         return False
-    if is_settled(state, finished, attempt, files):
+    if is_settled(draft, finished, attempt, files):
         return True
     if command.allows_older or not request.publish or attempt.state is not RetrainState.PUBLISHED:
         return False
@@ -263,7 +264,7 @@ def record_content(draft: StateDraft, command: RecordContent) -> None:
     is_confirmed = command.confirmed_revision >= retrain.request_revision
     if not (is_confirmed and result and files):
         return
-    if result.content_digest == command.content_digest and is_settled(draft.state, retrain, result, files):
+    if result.content_digest == command.content_digest and is_settled(draft, retrain, result, files):
         report_outcome(draft, restore_result(draft, retrain))
         record_trained_files(draft, retrain)
         if retrain.request.publish and result.state is RetrainState.PUBLISHED:

@@ -6,6 +6,8 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from typing import Any
 
+import numpy as np
+
 from detnewton.control.state import ClusterState, ModelRecord, Sampling, SnapshotRecord, TrainingRequest
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
@@ -14,9 +16,18 @@ from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
 from detnewton.formats.snapshot_pattern import is_wrapping, matches_pattern, parse_logical_time
 from detnewton.model import Model
 from detnewton.model.cell_text import fold_name
-from detnewton.row_filter.tree import CellPredicate, iterate_predicates
+from detnewton.row_filter.tree import (
+    TRUE,
+    CellPredicate,
+    Predicate,
+    RowFilter,
+    compute_truth_bounds,
+    iterate_predicates,
+)
 from detnewton.row_filter.values import evaluate_cell
 from detnewton.validation.ledger import ValidationResult, has_content_key
+
+_MAX_ENUMERATED_PREDICATE_COUNT = 12
 
 
 def _get_verdict(model: ModelRecord, catalog: Catalog, settings: TrainingSettings) -> ValidationResult | None:
@@ -77,13 +88,25 @@ def build_condition_fields(settings: TrainingSettings) -> dict[str, Any]:
     """Return the fields of `SnapshotRecord` that describe `where`."""
     is_sampled = False
     with suppress(InputError, ValueError):  # The condition, or its comparison with a label, is invalid.
-        is_sampled = any(
-            isinstance(item, CellPredicate)
-            and fold_name(item.column) == fold_name(settings.label)
-            and evaluate_cell(item, 0) != evaluate_cell(item, 1)
-            for item in (iterate_predicates(settings.row_filter) if settings.row_filter else ())
-        )
+        is_sampled = settings.row_filter is not None and _depends_on_label(settings.row_filter, settings.label)
     return {"sampling_condition": compute_condition_key(settings), "is_sampled_by_condition": is_sampled}
+
+
+def _depends_on_label(condition: RowFilter, label: str) -> bool:
+    """Return whether some truth values of the other predicates select only one label. False if there are too many."""
+    predicates = list(dict.fromkeys(iterate_predicates(condition)))
+    on_label = [x for x in predicates if isinstance(x, CellPredicate) and fold_name(x.column) == fold_name(label)]
+    others = [item for item in predicates if item not in on_label]
+    if not on_label or len(others) > _MAX_ENUMERATED_PREDICATE_COUNT:
+        return False
+    assignments = np.arange(2 ** len(others))
+
+    def select_assignments(value: int) -> Any:
+        truths: dict[Predicate, Any] = {item: (assignments >> index & 1) * TRUE for index, item in enumerate(others)}
+        truths.update((item, evaluate_cell(item, value)) for item in on_label)
+        return compute_truth_bounds(condition, lambda item: (truths[item], truths[item]))[0] == TRUE
+
+    return bool(np.any(select_assignments(0) != select_assignments(1)))
 
 
 def list_omitted_columns(record: SnapshotRecord, settings: TrainingSettings) -> list[str]:

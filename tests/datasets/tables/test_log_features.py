@@ -344,6 +344,7 @@ def test_equality_deletes_that_precede_every_data_file_are_ignored(tmp_path):
     add_delete_file(table, tmp_path / "values.parquet", DataFileContent.EQUALITY_DELETES)
     table.append(ROWS)
     assert list_files(table.metadata_location, "hour=1").file_count == 1
+    assert len(find_current_files(table.metadata_location)) == 2
 
 
 def test_where_selects_the_partitions_of_both_formats(tmp_path):

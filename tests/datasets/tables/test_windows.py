@@ -160,6 +160,16 @@ def test_compaction_keeps_the_write_time_of_rows(tmp_path, is_misdated):
     assert find_complete_name(tmp_path) == f"key={complete_key if is_misdated else open_key}"
 
 
+def test_compacted_keys_of_a_zone_ahead_of_utc_complete_each_other(tmp_path):
+    keys = format_hours([-3, -2, -1])
+    write_delta(write_delta(tmp_path, dict.fromkeys(keys, 5)), dict.fromkeys(keys, 5))
+    for commit in (tmp_path / "_delta_log").glob("*.json"):
+        start, _, rest = commit.read_text().partition('"modificationTime":')
+        commit.write_text(f'{start}"modificationTime":{int(rest[:13]) - 8 * 3_600_000}{rest[13:]}')
+    assert DeltaTable(tmp_path).optimize.compact()["numFilesAdded"] == 3
+    assert find_complete_name(tmp_path) == f"key={keys[1]}"
+
+
 def test_tag_on_an_old_snapshot_lets_no_future_row_complete_an_hour(tmp_path):
     keys = format_hours([-9, -4, -3, -2, 700])
     root = write_iceberg(tmp_path, dict(zip(keys, [1, 50, 50, 20, 1], strict=True)))

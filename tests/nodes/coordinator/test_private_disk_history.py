@@ -93,6 +93,22 @@ def test_rewritten_older_snapshot_is_judged_again(site, change_columns, expected
     assert model.older_snapshots == expected
 
 
+def test_follow_up_with_a_returned_shard_has_the_served_rows(site):
+    name, deployment = site.write_snapshot("hour-1", 1), site.directory / "deployment/deployment.toml"
+    for shard, row_count in zip(SHARDS, (100_000, 2 * ROW_COUNT), strict=True):
+        columns = build_columns(row_count, seed=row_count)
+        columns["x4"] += shard == SHARDS[1]  # The means alone then suggest other rows.
+        write_columns(site.directory / shard / name / shard / "part-0.parquet", columns)
+    with site.run_cluster(running_shards=SHARDS[:1]) as client:
+        retrain_id = client.submit_retrain(name)
+        assert client.get_model(client.wait_for_retrain(retrain_id, timeout_seconds=120).version).coverage < 1
+        disk = site.directory / SHARDS[1]
+        with run_node("worker", "--config", deployment, "--name", SHARDS[1], "--data-directory", disk):
+            wait_until(lambda: client.get_model().coverage == 1)
+            status = client.wait_for_retrain(retrain_id, timeout_seconds=120)
+    assert status.served_evaluation.is_in_sample
+
+
 def test_new_rows_under_a_constant_name_are_out_of_sample(site):
     with site.run_cluster(has_root=False) as client:
         statuses = [

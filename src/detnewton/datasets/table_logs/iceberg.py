@@ -120,12 +120,10 @@ class IcebergLog(TableLog):
     def list_files(self, selection: PartitionSelection) -> list[LoggedFile]:
         entries, index, files = self._list_entries(self._snapshot, selection), DeleteFileIndex(), []
         data_entries = [entry for entry in entries if entry.data_file.content == DataFileContent.DATA]
-        first_number = min((entry.sequence_number or 0 for entry in data_entries), default=math.inf)
         positions = {}
         for entry in entries:
             file = entry.data_file
-            # Equality deletes apply only to the files of earlier commits.
-            if file.content == DataFileContent.EQUALITY_DELETES and first_number < (entry.sequence_number or math.inf):
+            if file.content == DataFileContent.EQUALITY_DELETES and self._may_delete_rows(entry, data_entries):
                 raise InputError(f"{file.file_path} has equality deletes, which are unsupported: compact its partition")
             if file.content == DataFileContent.POSITION_DELETES:
                 index.add_delete_file(entry, file.partition)
@@ -144,6 +142,16 @@ class IcebergLog(TableLog):
             row_count, write_time = file.record_count - len(rows), self._get_write_time(entry)
             files.append(LoggedFile(file.file_path, file.file_size_in_bytes, row_count, metadata, write_time))
         return files
+
+    def _may_delete_rows(self, deletes: ManifestEntry, data_entries: list[ManifestEntry]) -> bool:
+        """Equality deletes apply to the files of earlier commits, and only to their own partition if they have one."""
+        file = deletes.data_file
+        is_global = self._table.specs()[file.spec_id].is_unpartitioned()
+        return any(
+            (entry.sequence_number or 0) < (deletes.sequence_number or math.inf)
+            and (is_global or entry.data_file.spec_id != file.spec_id or entry.data_file.partition == file.partition)
+            for entry in data_entries
+        )
 
     def _read_positions(self, file: DataFile) -> dict[str, pa.ChunkedArray]:
         """Return the deleted rows by data file. PyIceberg ignores a deletion vector's checksum."""

@@ -1,5 +1,6 @@
 """The snapshots of a table: its partitions at one version, and the evidence that one is complete. All calls block."""
 
+import math
 import re
 import time
 from collections.abc import Iterable, Iterator
@@ -131,15 +132,18 @@ class PartitionCompletion:
 
     def _has_begun(self, name: str) -> bool:
         """A row that was written before its partition's time is misdated, and shows no progress of the stream."""
-        if not (files := self._list_files(name)):
+        if not self._list_files(name):
             return False
-        if not (start_time := self._parse_start_time(name)):
-            return True
-        if any(file.write_time >= start_time for file in files):
-            with translate_log_errors():  # A compaction gives misdated rows a later time.
-                if max(self._log.list_original_paths(self._log.parse_snapshot(name)).values()) >= start_time:
-                    return True
-        return self._is_ahead_of_clock
+        return not all(is_early for _, is_early in self._classify_files(name)) or self._is_ahead_of_clock
+
+    def _classify_files(self, name: str) -> list[tuple[LoggedFile, bool]]:
+        """Return each file, and whether its rows were written before the partition's time."""
+        files, start_time = self._list_files(name) or [], self._parse_start_time(name)
+        last_time = math.inf
+        if start_time and any(file.write_time >= start_time for file in files):
+            with translate_log_errors():  # A compaction gives rows a later time.
+                last_time = max(self._log.list_original_paths(self._log.parse_snapshot(name)).values())
+        return [(file, min(file.write_time, last_time) < start_time) for file in files]
 
     @cached_property
     def _is_ahead_of_clock(self) -> bool:
@@ -147,9 +151,9 @@ class PartitionCompletion:
         now, partitions = time.time(), iterate_partitions(self._log, self._pattern)
         past_names = (name for name, _ in partitions if self._parse_start_time(name) <= now)
         early_row_excess = sum(
-            (file.row_count or file.byte_count) * (1 if file.write_time < self._parse_start_time(name) else -1)
+            (file.row_count or file.byte_count) * (1 if is_early else -1)
             for name in islice(past_names, _REFERENCE_PARTITION_COUNT)
-            for file in self._list_files(name) or ()
+            for file, is_early in self._classify_files(name)
         )
         return early_row_excess >= 0
 
