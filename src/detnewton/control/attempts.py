@@ -17,7 +17,7 @@ from detnewton.control.outcomes import (
     restore_result,
 )
 from detnewton.control.publication import publish_attempt
-from detnewton.control.recurring_names import describe_earlier_files, record_new_sites, record_window
+from detnewton.control.recurring_names import describe_earlier_files, find_next_cycle, record_new_sites, record_window
 from detnewton.control.registrations import record_trained_files
 from detnewton.control.site_rows import describe_site_loss
 from detnewton.control.state import Attempt, ClusterState, FileSet, Interruption, Origin, Publication, Retrain
@@ -38,7 +38,7 @@ def is_in_service(state: ClusterState, retrain: Retrain, attempt: Attempt) -> bo
     return publication.chosen_version in (None, attempt.rounds[-1].version if attempt.rounds else attempt.version)
 
 
-def is_settled(state: ClusterState, retrain: Retrain, attempt: Attempt, files: FileSet) -> bool:
+def is_settled(draft: StateDraft, retrain: Retrain, attempt: Attempt, files: FileSet) -> bool:
     """Return whether another attempt on `files` would only reproduce the finished `attempt`, which still applies."""
     if attempt.files is None or attempt.shard_errors or attempt.lacks_coefficients:
         return False
@@ -46,11 +46,11 @@ def is_settled(state: ClusterState, retrain: Retrain, attempt: Attempt, files: F
     if attempt.files.digest != files.digest and not is_restriction:
         return False
     if attempt.state is RetrainState.PUBLISHED and retrain.request.publish:
-        return is_in_service(state, retrain, attempt)
+        return is_in_service(draft.state, retrain, attempt)
     is_scored = not retrain.request.publish and retrain.request.settings.holdout_fraction > 0
     if is_scored and attempt.files.table_version != files.table_version:
         return False  # A compaction may have changed the held-out rows, on which candidates are compared.
-    if not {retrain.request.settings.label, *attempt.reserved_columns}.issuperset(state.reserved_labels.values()):
+    if not set(attempt.reserved_columns).issuperset(list_reserved_columns(draft, retrain)):
         return False  # Its model may have a later label as a feature.
     return attempt.state is not RetrainState.FAILED
 
@@ -67,6 +67,11 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
     is_recorded = request.publish and record is not None and record.time == request.snapshot.time
     if isinstance(listing, FileSet) and listing.suspended_sites != draft.state.suspended_sites:
         listing = SUSPENSION_CHANGE
+    if isinstance(listing, FileSet) and (successor := find_next_cycle(draft.state, retrain, listing)):
+        # Unlike `interrupt_attempt`, this also ends a follow-up, which the same files would start again.
+        outcome = Outcome(state=RetrainState.FAILED, reason=f"superseded by retrain {successor.id}")
+        report_outcome(draft, finish_attempt(draft, retrain.id, outcome, Interruption.SUPERSEDED))
+        return
     if isinstance(listing, FileSet) and record and is_recorded:
         if not retrain.allows_older and (cause := describe_earlier_files(record, retrain, listing, draft.now)):
             record_new_sites(draft, retrain, listing)
@@ -86,7 +91,7 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
         if attempt.files.snapshot_key != listing.snapshot_key:
             draft.update_attempt(retrain.id, verdicts={}, failed_check=None)  # They may rest on the replaced files.
     result = retrain.result
-    if result and not needs_worker_listings(result, listing) and is_settled(draft.state, retrain, result, listing):
+    if result and not needs_worker_listings(result, listing) and is_settled(draft, retrain, result, listing):
         report_outcome(draft, restore_result(draft, retrain))
         return
     if refusal := describe_site_loss(draft.state, request):  # The site was suspended after the admission.
@@ -133,7 +138,7 @@ def record_listing(draft: StateDraft, command: commands.RecordListing) -> None:
         files
         and isinstance(listing, FileSet)
         and files.snapshot_key == listing.snapshot_key
-        and files.digest != listing.digest
+        and files.window_keys != listing.window_keys
     ):
         retrain = draft.update_attempt(retrain.id, follows_older_change=True)
     if isinstance(listing, FileSet) or not retrain.is_runnable:  # Otherwise a later listing has succeeded.

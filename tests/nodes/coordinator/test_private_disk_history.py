@@ -93,6 +93,22 @@ def test_rewritten_older_snapshot_is_judged_again(site, change_columns, expected
     assert model.older_snapshots == expected
 
 
+def test_follow_up_with_a_returned_shard_has_the_served_rows(site):
+    name, deployment = site.write_snapshot("hour-1", 1), site.directory / "deployment/deployment.toml"
+    for shard, row_count in zip(SHARDS, (100_000, 2 * ROW_COUNT), strict=True):
+        columns = build_columns(row_count, seed=row_count)
+        columns["x4"] += shard == SHARDS[1]  # The means alone then suggest other rows.
+        write_columns(site.directory / shard / name / shard / "part-0.parquet", columns)
+    with site.run_cluster(running_shards=SHARDS[:1]) as client:
+        retrain_id = client.submit_retrain(name)
+        assert client.get_model(client.wait_for_retrain(retrain_id, timeout_seconds=120).version).coverage < 1
+        disk = site.directory / SHARDS[1]
+        with run_node("worker", "--config", deployment, "--name", SHARDS[1], "--data-directory", disk):
+            wait_until(lambda: client.get_model().coverage == 1)
+            status = client.wait_for_retrain(retrain_id, timeout_seconds=120)
+    assert status.served_evaluation.is_in_sample
+
+
 def test_new_rows_under_a_constant_name_are_out_of_sample(site):
     with site.run_cluster(has_root=False) as client:
         statuses = [
@@ -125,13 +141,14 @@ def test_recurring_name_waits_for_a_new_manifest_and_marker(site):
         assert (status.state, client.get_model(status.version).row_count) == ("published", 2 * (ROW_COUNT + 29))
 
 
-@pytest.mark.parametrize(("is_rewritten", "expected"), [(False, ["hour-04"]), (True, ["hour-05"])])
-def test_window_takes_a_manifest_only_in_its_own_cycle(site, is_rewritten, expected):
+@pytest.mark.parametrize(("seed", "expected"), [(None, ["hour-04"]), (5, ["hour-04"]), (29, ["hour-05"])])
+def test_window_takes_a_manifest_only_in_its_own_cycle(site, seed, expected):
+    """Seed 5 gives the previous day's files a new marker."""
     with site.run_cluster() as client:
         for hour, name in (5, "hour-05"), (28, "hour-04"):
             publish_snapshot(client, site.write_snapshot(name, hour, has_manifest=True), **select_hour(hour))
-        if is_rewritten:
-            site.write_snapshot("hour-05", 29, has_manifest=True)
+        if seed:
+            site.write_snapshot("hour-05", seed, has_manifest=True)
         name = site.write_snapshot("hour-06", 30, has_manifest=True)
         _, model = publish_snapshot(client, name, window=2, **select_hour(30))
     assert model.older_snapshots == expected
