@@ -265,5 +265,10 @@ def test_isolated_replica_does_not_restore_a_model_whose_deletion_was_confirmed(
     replica.model, replica.extra_headers = deleted, [f"{UNCONFIRMED_HEADER}: true"]
     with pytest.raises(NotFoundError):
         client.get_model()
-    replica.model = build_id_model(deleted.version + 1)
+    replica.model = build_id_model(deleted.version + 1)  # It may also precede the deletion.
+    with pytest.raises(NotFoundError):
+        client.get_model()
+    replica.extra_headers = []
+    assert client.get_model() == replica.model
+    replica.model, replica.extra_headers = build_id_model(deleted.version + 2), [f"{UNCONFIRMED_HEADER}: true"]
     assert client.get_model() == replica.model

@@ -11,7 +11,7 @@ from detnewton.formats.settings import DataSettings
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.tables import train_model
 
-IDS = [0, -7, 117, 100000, 23_456_789_029, 23_456_789_000, None]
+IDS = [0, -7, 117, 100000, 23_456_789_029, 23_456_789_001, None]
 WRITERS = {
     "decimal_comma": lambda frame, path: frame.to_csv(path, index=False, sep=";", decimal=","),
     "exponent": lambda frame, path: frame.to_csv(path, index=False, float_format="%.18e"),
@@ -59,6 +59,28 @@ def test_trained_spelling_and_other_texts_are_not_taken_for_an_integer(tmp_path,
     (path := tmp_path / "rows.csv").write_text("".join(";".join(line) + "\n" for line in lines))
     margin = model.compute_margins({"x": 0.25, "ad": expected_id}).item()
     assert compute_loss(model, path) == pytest.approx(np.logaddexp(0, [margin, -margin]).mean(), rel=1e-6)
+
+
+@pytest.mark.parametrize(
+    ("trained_id", "cell"), [(1234570, f"{1234567:g}"), (2**53, f"{2**53 + 1:.18e}")], ids=["digits", "float64"]
+)
+def test_rounded_spelling_does_not_get_the_coefficient_of_another_id(tmp_path, trained_id, cell):
+    rows = pa.table({"x": np.arange(90) % 7, "ad": [trained_id, 5] * 45, "label": [1, 0] * 45})
+    pq.write_table(rows, tmp_path / "rows.parquet")
+    model = train_model(tmp_path / "rows.parquet", ids=("ad",), id_l2=1e-3)
+    (path := tmp_path / "rows.csv").write_text(f"x,ad,label\n0,{cell},1\n0,{cell},0\n")
+    expected = np.logaddexp(0, [model.intercept, -model.intercept]).mean()
+    assert compute_loss(model, path) == pytest.approx(expected, rel=1e-6)
+
+
+@expect_known_issue("an exponent form without the units digit may be another id that was rounded")
+def test_id_whose_trailing_zeros_arrow_omits_is_found(tmp_path):
+    rows = pa.table({"x": np.arange(90) % 7, "ad": [23_456_789_000, None] * 45, "label": [1, 0] * 45})
+    pq.write_table(rows, path := tmp_path / "rows.parquet")
+    model = train_model(path, ids=("ad",), id_l2=1e-3)
+    WRITERS["arrow"](rows.to_pandas(), csv_path := tmp_path / "rows.csv")
+    losses = compute_loss(model, path), compute_loss(model, csv_path)
+    check_expectation(losses[0] == pytest.approx(losses[1], rel=1e-6), losses)
 
 
 @expect_known_issue("training hashes the text of each cell")

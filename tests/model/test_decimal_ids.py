@@ -9,6 +9,8 @@ import pytest
 
 from detnewton.evaluation.evaluator import evaluate_files
 from detnewton.formats.settings import DataSettings
+from detnewton.model.ids.table import IdTable
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.tables import train_model
 
 NUMBERS = [None, *map(Decimal, ["0.5", "-0.5", "0.05", "10.5", "1", "10", "0", "1.25", "100.2"])]
@@ -75,3 +77,32 @@ def test_model_with_several_scales_of_a_number_keeps_each_coefficient(tmp_path):
     assert expected[0] < expected[1]
     margins = model.compute_margins({"x": [0] * 3, "bid": list(map(Decimal, ["0.5", "0.50", "0.500"]))})
     assert margins.tolist() == expected.tolist()
+
+
+@pytest.mark.parametrize(
+    ("trained_scales", "scales"),
+    [
+        ((2, 18), (9, 18)),
+        ((18, 2), (18, 9)),
+        ((9, 9), (18, 12)),
+        ((2, 4), (3, 18)),
+        pytest.param((2, 9), (3, 18), marks=expect_known_issue("only some of the 1,444 pairs of scales are looked up")),
+    ],
+)
+def test_cross_of_decimals_scores_as_in_its_training_scales(tmp_path, trained_scales, scales):
+    model = train_rows(tmp_path, rows := create_rows(trained_scales), cross=("bid:floor",))
+    error = np.abs(model.compute_margins(create_rows(scales)) - model.compute_margins(rows)).max()
+    check_expectation(error < 1e-12, error)
+
+
+def test_lookups_of_an_unseen_pair_are_linear_in_the_number_of_scales(tmp_path, monkeypatch):
+    model = train_rows(tmp_path, create_rows((2, 2)), cross=("bid:floor",))
+    key_counts, find_coefficients = [], IdTable.find_coefficients
+
+    def count_keys(table, keys, *arguments, **options):
+        key_counts.append(keys.size)
+        return find_coefficients(table, keys, *arguments, **options)
+
+    monkeypatch.setattr(IdTable, "find_coefficients", count_keys)
+    model.compute_margins(create_rows((2, 2), [Decimal("7.25"), Decimal("8.25")]))
+    assert ROW_COUNT <= sum(key_counts) <= 5 * 38 * ROW_COUNT

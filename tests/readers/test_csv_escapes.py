@@ -50,3 +50,23 @@ def test_escaped_backslash_of_a_tsv_file_starts_no_escape(tmp_path):
 def test_backslashes_are_text_beside_a_literal_one_or_between_commas(tmp_path, delimiter, cells):
     file = write_file(tmp_path, f"x{delimiter}site\n" + "".join(f"1{delimiter}{cell}\n" for cell in cells))
     assert read_texts(file, "site") == cells
+
+
+@pytest.mark.parametrize("note", [r"say \"hi\"", "a\\\tb", r"a\fb"], ids=["quote", "delimiter", "form_feed"])
+@pytest.mark.parametrize("cell", [r"C:\temp\files", r"men\'s"])
+def test_other_escapes_of_a_tsv_file_neither_decode_nor_accept_an_ambiguous_cell(tmp_path, note, cell):
+    file = write_file(tmp_path, f"x\tsite\tnote\n1\tplain\t{note}\n2\t{cell}\tplain\n", "rows.tsv")
+    with pytest.raises(InputError, match=r"column 'site' on line 3 .*--escapes none"):
+        read_texts(file, "site")
+    assert read_texts(file, "x") == ["1", "2"]
+
+
+def test_detected_escape_character_of_a_tsv_file_needs_no_option_for_escaped_backslashes(tmp_path):
+    file = write_file(tmp_path, "x\tsite\tnote\n1\tC:\\\\temp\ta\\\tb\n2\tD:\\backup\tmen\\'s\n", "rows.tsv")
+    assert read_texts(file, "site") == [r"C:\temp", r"D:\backup"]
+
+
+def test_stated_escapes_are_decoded_beside_a_field_that_starts_with_a_quote(tmp_path):
+    file = write_file(tmp_path, "x\tsite\tnote\n1\tmen\\'s\tplain\n2\tmen\\'s\t\"big\" one\n", "rows.tsv")
+    assert read_texts(file, "site", escapes="all") == ["men's"] * 2
+    assert read_texts(file, "note", escapes="all") == ["plain", '"big" one']

@@ -5,6 +5,14 @@
 - **Cause:** Only the escapes of a quote, a backslash, the delimiter and a real line break were decoded.
 - **Fix:** Between tabs, `--escapes all` also decodes `\t`, `\n`, `\r`, `\0`, `\b`, `\f`, `\v` and `\'`. Without the option, a column that is read is refused if it has `\t`, `\n`, `\r`, `\0` or `\'`,
   unless another single backslash shows that the file has no escapes. That is [the rule for pairs](../../decisions/csv-ambiguities.md#backslashes).
-- **Tests:** `test_tsv_escape_needs_the_option_only_in_a_column_that_is_read` and the two after it in `tests/readers/test_csv_escapes.py`.
-- **Cost:** A plain TSV file whose only backslashes are such, as in `C:\temp`, needs `--escapes none`. A TSV file with a backslash other than `\N` is scanned once more; not measured.
-  A model that was trained on the escaped texts must be trained again. Workers of release 0.5.0 keep these escapes, also with `--escapes all`.
+  Rows with a stray quote are decoded too. A retrain with that option and a TSV file fails beside a worker of release 0.5.0.
+- **Failed attempt:** A model that wrote none of the code broke the first fix in four ways.
+  - It also decoded when the escape character was only detected: one `\"` turned `C:\temp\files` into text with a tab and a form feed. Such a cell is now refused.
+  - A worker of release 0.5.0 beside a current one divided the rows of `men\'s` between two categories, and the model was published.
+  - A row with a field such as `"big" one` was not decoded.
+  - One `\f` counted as a literal backslash, and disabled the refusal.
+- **Tests:** `test_tsv_escape_needs_the_option_only_in_a_column_that_is_read` and those after it in `tests/readers/test_csv_escapes.py`,
+  and `test_stated_escapes_are_a_conflict_if_any_file_may_have_tabs` in `tests/nodes/coordinator/test_mixed_release_requests.py`.
+- **Cost:** A plain TSV file whose only backslashes are such, as in `C:\temp` or `C:\temp\files`, needs `--escapes none`. A TSV file with a backslash other than `\N` is scanned once more; not measured.
+  A model that was trained on the escaped texts must be trained again. With `escapes = "all"` and no other `delimiter`, the leader reads the header of each CSV file.
+  Beside workers of release 0.5.0, it also refuses TSV files without such escapes, and without a root any files. A leader of that release makes no such check.

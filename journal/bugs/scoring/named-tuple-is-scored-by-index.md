@@ -6,7 +6,10 @@
 
 **Cause.** Every sequence counted as an array in the order of the features.
 
-**Fix.** Such a row, or a list of them, is matched by its names.
+**Fix.** Such a row, or a sequence of them, is matched by its names, also by an id model. So is a sequence of pandas Series.
+
+**Failed attempt.** The first fix scored the last of two columns of one name, as `SELECT *` of a join gives them, without an error. A duplicate that the model reads is now refused.
+That fix also missed deques, Series and id models.
 
 **Test.** `tests/model/test_named_rows.py`.
 

@@ -8,6 +8,10 @@ Found by a model that wrote none of the code, testing [the fix for widened decim
 
 **Fix.** Scoring looks up an unseen decimal in every scale up to 38, also in lists and crosses. The keys and the format are unchanged, so it applies to stored models,
 and an id that was found keeps its coefficient. If a model has the number in several other scales, the largest counts.
+A cross of two decimals gets 150 lookups: each scale of either column beside the other's own, each common scale, and each pair of scales up to 6.
+
+**Failed attempt.** The first fix looked up all 1,444 pairs of scales. `predict` of 200,000 rows with mostly unseen pairs took 12 to 14 s instead of 0.6 s.
+It now takes 2.4 s instead of 0.5 s, in one run.
 
 **Tests.** `tests/model/test_decimal_ids.py`, and `test_id_model_scores_a_decimal_that_was_widened_since_its_training` in `tests/datasets/tables/test_partition_values.py`.
 
@@ -21,6 +25,8 @@ and an id that was found keeps its coefficient. If a model has the number in sev
 | One row in another scale | 0.35 ms, as unseen | 0.56 ms |
 
 ## What remains
+
+**Other pairs of scales.** A cross that was trained in the scales 2 and 9 is unseen once both have changed. That case of `test_cross_of_decimals_scores_as_in_its_training_scales` is an expected failure.
 
 **Text.** The text `0.50`, as in a CSV export of the widened table, stays unseen. The model equals one that was trained on the text `0.5`, for which `0.50` is another id, as version numbers are.
 

@@ -6,8 +6,10 @@
 
 **Cause.** After the quorum's answer, the client asked the other replicas, and accepted the isolated one's.
 
-**Fix.** An unconfirmed answer is refused unless its version is above the one whose withdrawal was confirmed.
+**Fix.** After a confirmed withdrawal, unconfirmed answers are refused until a model has been confirmed again.
+
+**Failed attempt.** The first fix accepted a version above the client's. A client that held version 5 then returned the isolated replica's deleted version 9.
 
 **Test.** `test_isolated_replica_does_not_restore_a_model_whose_deletion_was_confirmed` in `tests/client/test_confirmation.py`.
 
-**Cost.** None.
+**Cost.** If the model is published again and the quorum is lost before the client reads it, the client gets `NotFoundError` until the quorum returns.

@@ -216,8 +216,8 @@ class ChannelReader:
 
     def _record_response(self, response: HttpResponse, *, follows_read: bool = False) -> Model:
         model, committed_at = response.decode(Model), time.monotonic() - _compute_age_seconds(response)
-        if UNCONFIRMED_HEADER in response.headers and model.version <= self._withdrawn_version:
-            raise self._record_withdrawal(self._withdrawn_version)  # That replica has not learned of the deletion.
+        if UNCONFIRMED_HEADER in response.headers and self._withdrawn_version:
+            raise self._record_withdrawal(self._withdrawn_version)  # That replica may have missed the deletion.
         if (held := self._newest) is not None and model == held.model:
             model = held.model
         elif model.version >= self.get_seen_version():

@@ -63,12 +63,14 @@ class Scorer:
         """A table holds the input columns, which are matched by name. An array holds the features, by position."""
         term_set = self._term_set if offsets is None else self._feature_term_set
         if id_scorer is not None:
+            if _get_column_names(rows) is None:
+                rows = _convert_named_rows(rows, [*id_scorer.term_set.names, *term_set.names]) or rows
             products = _multiply_id_table(self, id_scorer, term_set, rows)
         elif type(rows) is dict and math.isfinite(product := _multiply_scalars(term_set.terms, rows)):
             products = np.array([product])
         elif (column_names := _get_column_names(rows)) is not None:
             products = _multiply_table(self, term_set, rows, column_names)
-        elif (columns := _convert_named_rows(rows)) is not None:
+        elif (columns := _convert_named_rows(rows, term_set.names)) is not None:
             products = _multiply_table(self, term_set, columns, list(columns))
         elif offsets is None and self._offset_column is not None:
             raise InputError(f"the model was trained with offset column {self._offset_column!r}: pass offsets")
@@ -129,20 +131,30 @@ def _get_column_names(rows: Any) -> list[Any] | None:
     return None
 
 
-def _convert_named_rows(rows: Any) -> dict[str, list[Any]] | None:
-    """Return the columns of one row, or of a list of rows, that names its cells although it is a sequence."""
-    items = [rows] if _get_cell_names(rows) or not isinstance(rows, list | tuple) else rows
+def _convert_named_rows(rows: Any, required_names: Sequence[str]) -> dict[str, list[Any]] | None:
+    """Return the columns of one row, or of a sequence of rows, that names its cells although it is a sequence."""
+    items = [rows] if _get_cell_names(rows) or not isinstance(rows, Sequence) else rows
     if not (items and (names := _get_cell_names(items[0]))):
         return None
     if any(_get_cell_names(item) != names for item in items):
         raise InputError(f"every row must have the first row's columns {names}")
-    return {name: [item[index] for item in items] for index, name in enumerate(names)}
+    if len(set(names)) < len(names):
+        used_names = {fold_column_name(name) for name in required_names}
+        used_names |= {name[:index] for name in used_names for index, character in enumerate(name) if character == "."}
+        _check_columns([name for name in names if fold_column_name(str(name)) in used_names], names)
+    return dict(zip(names, map(list, zip(*items, strict=True)), strict=True))
 
 
 def _get_cell_names(row: Any) -> list[str]:
-    """Named tuples and SQLAlchemy's rows have `_fields`, Spark's `__fields__`, and those of `sqlite3` have `keys`."""
-    if isinstance(row, Mapping) or hasattr(row, "iloc"):
+    """Named tuples and SQLAlchemy's rows have `_fields`, Spark's `__fields__`, and those of `sqlite3` have `keys`.
+
+    A Series has names only if its index has text.
+    """
+    if isinstance(row, Mapping):
         return []
+    if hasattr(row, "iloc"):
+        names = list(row.index) if row.ndim == 1 else []
+        return names if any(isinstance(name, str) for name in names) else []
     return list(getattr(row, "_fields", None) or getattr(row, "__fields__", None) or getattr(row, "keys", list)())
 
 

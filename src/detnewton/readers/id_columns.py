@@ -60,8 +60,13 @@ def _parse_float_integers(column: pa.ChunkedArray, text_format: TextFormat) -> l
         return []
     texts = pc.if_else(is_float, convert_to_text(column), None).to_pylist()
     numbers = {text: Decimal(text.replace(",", ".")) for text in set(texts) if text}
-    integers = {text: int(number) for text, number in numbers.items() if number == int(number)}
+    integers = {text: int(number) for text, number in numbers.items() if _is_exact_integer(number)}
     return list(map(integers.get, texts))
+
+
+def _is_exact_integer(number: Decimal) -> bool:
+    """1.23457e+06 lacks the units digit, so it may be a rounded 1234567. From 2^53, a float64 may have lost it too."""
+    return int(number.as_tuple().exponent) <= 0 and abs(number) < 2**53 and number == int(number)
 
 
 def list_stored_id_columns(table: TableFile, fields: Sequence[IdField]) -> list[StoredIdColumn]:

@@ -156,3 +156,28 @@ async def test_quoted_time_is_a_conflict_if_any_file_may_store_times(tmp_path, m
     assert len(listing.snapshots) == 2
     files = Mock(listing=listing, locate_file=partial(locate_file, listing.location))
     assert bool(await release_conflicts.find_release_conflict(spec, files)) == expected
+
+
+@pytest.mark.parametrize(
+    ("delimiter", "options", "has_files", "expected"),
+    [
+        ("\t", {"escapes": "all"}, True, True),
+        ("\t", {"escapes": "none"}, True, False),
+        ("\t", {}, True, False),
+        (",", {"escapes": "all"}, True, False),
+        (",", {"escapes": "all"}, False, True),
+        (",", {"escapes": "all", "delimiter": ","}, False, False),
+    ],
+)
+async def test_stated_escapes_are_a_conflict_if_any_file_may_have_tabs(
+    tmp_path, monkeypatch, delimiter, options, has_files, expected
+):
+    monkeypatch.setattr(release_conflicts, "SCHEMA_TIMEOUT_SECONDS", 60)
+    (directory := tmp_path / "hour-1").mkdir()
+    (directory / "large.csv").write_text("site,label\n" + "a,1\n" * 100)
+    (directory / "small.csv").write_text(f"site{delimiter}label\na{delimiter}1\n")
+    (directory / "_SUCCESS").touch()
+    spec = RetrainSpec(snapshot="hour-1", manifest=[], settings=TrainingSettings(**options))
+    listing = list_window(SnapshotSettings(root=str(tmp_path)), spec)
+    files = Mock(listing=listing if has_files else None, locate_file=partial(locate_file, listing.location))
+    assert bool(await release_conflicts.find_release_conflict(spec, files)) == expected

@@ -16,7 +16,9 @@ from detnewton.model.ids.keys import cross_keys
 
 _MAX_SCALE = 38
 """Of Delta Lake, Iceberg, Spark and BigQuery."""
-_BLOCK_ENTRY_COUNT = 2**11
+_MAX_MIXED_SCALE = 6
+"""In a cross of two decimals, all pairs of scales up to this one are looked up. Up to `_MAX_SCALE`, they are 1,444."""
+_BLOCK_ENTRY_COUNT = 2**13
 
 FindCoefficients = Callable[[np.ndarray], np.ndarray]
 """Maps a vector of one field's keys to their coefficients, and an absent key to 0."""
@@ -55,8 +57,8 @@ def compute_rescaled_margins(
         unseen = np.flatnonzero(has_number & (find_coefficients(keys) == 0))
         for start in range(0, len(unseen), _BLOCK_ENTRY_COUNT):
             indices = unseen[start : start + _BLOCK_ENTRY_COUNT]
-            scale_keys = [_hash_scales(_take_entries(item, indices), hasher) for item in columns]
-            np.add.at(margins, row_indices[indices], _search_scales(scale_keys, find_coefficients))
+            blocks = _iterate_candidate_keys([_take_entries(item, indices) for item in columns], hasher)
+            np.add.at(margins, row_indices[indices], _search_scales(blocks, len(indices), find_coefficients))
     return margins
 
 
@@ -90,12 +92,24 @@ def _hash_scales(entries: FieldEntries, hasher: KeyHasher) -> np.ndarray:
     return keys
 
 
-def _search_scales(scale_keys: Sequence[np.ndarray], find_coefficients: FindCoefficients) -> np.ndarray:
+def _iterate_candidate_keys(columns: Sequence[FieldEntries], hasher: KeyHasher) -> Iterator[np.ndarray]:
+    """Yield matrices with a row for each scale of a column, or for each pair of scales of a cross."""
+    left, *others = (_hash_scales(item, hasher) for item in columns)
+    if not others:
+        yield left
+        return
+    right = others[0]
+    yield cross_keys(left, right)
+    if len(left) > 1 and len(right) > 1:
+        yield cross_keys(left, columns[1].keys[None])
+        yield cross_keys(columns[0].keys[None], right)
+        yield cross_keys(left[-_MAX_MIXED_SCALE:, None], right[-_MAX_MIXED_SCALE:]).reshape(-1, left.shape[1])
+
+
+def _search_scales(blocks: Iterator[np.ndarray], id_count: int, find_coefficients: FindCoefficients) -> np.ndarray:
     """Return the first coefficient of each id. Scales only grow, so the largest is that of the newest rows."""
-    left, *right = scale_keys
-    coefficients = np.zeros(left.shape[1])
-    for block in left[:, None] if right and len(right[0]) > 1 else [left]:
-        keys = cross_keys(block, right[0]) if right else block
+    coefficients = np.zeros(id_count)
+    for keys in blocks:
         values = find_coefficients(keys.ravel()).reshape(keys.shape)
         found = values[(values != 0).argmax(axis=0), np.arange(len(coefficients))]
         coefficients = np.where(coefficients != 0, coefficients, found)

@@ -15,6 +15,7 @@ _STANDARD_CONTENT = r'(?:[^"]|"")*'
 _BACKSLASH_CONTENT = r'(?:[^"\\]|\\.|"")*'
 _LITERAL_BACKSLASH = re.compile(rb"\\(?![Ntnr0Z'])")
 """A writer that escapes backslashes leaves a single one only for a null, a control character or an apostrophe."""
+_LITERAL_TSV_BACKSLASH = re.compile(rb"\\(?![Ntnr0Z'bfv])")
 _TSV_ESCAPES = {"t": "\t", "n": "\n", "r": "\r", "0": "\0", "b": "\b", "f": "\f", "v": "\v", "'": "'"}
 """Of ClickHouse, PostgreSQL and MySQL, by the character after the backslash. They apply only between tabs."""
 
@@ -44,6 +45,8 @@ class FileQuoting(NamedTuple):
     """Each row is parsed with it first."""
     has_ambiguous_pairs: bool = False
     """Two backslashes that `quoting` keeps may also be one that is escaped. So may the `\\t` of a TSV file."""
+    has_tsv_escapes: bool = False
+    """`_TSV_ESCAPES` are decoded. Only the option `escapes` shows this, because a Windows path looks the same."""
 
 
 STATED_QUOTINGS = {"none": Quoting.STANDARD, "quoted": Quoting.BACKSLASH, "all": Quoting.ESCAPED_DELIMITERS}
@@ -71,7 +74,9 @@ def _compile_patterns(
     return re.compile(rf"{spaces}{field}({re.escape(delimiter)}|\r\n?|\n|\Z)", re.DOTALL), re.compile(escape)
 
 
-def parse_row(text: str, start: int, stop: int, header: CsvHeader, quoting: Quoting) -> tuple[list[str], int] | None:
+def parse_row(
+    text: str, start: int, stop: int, header: CsvHeader, quoting: Quoting, has_tsv_escapes: bool = False
+) -> tuple[list[str], int] | None:
     """Return the fields of the first row in `text[start:stop]` and its end, or None unless it matches `header`.
 
     A backslash that escapes nothing is kept, so that the null marker and Windows paths keep their meaning.
@@ -80,8 +85,8 @@ def parse_row(text: str, start: int, stop: int, header: CsvHeader, quoting: Quot
     fields: list[str] = []
     while len(fields) < len(header.names) and (match := field_pattern.match(text, start, stop)):
         quoted, unquoted, terminator = match.groups("")
-        if quoting is Quoting.ESCAPED_DELIMITERS:
-            unquoted = _remove_escapes(unquoted, header.delimiter)
+        if has_tsv_escapes or quoting is Quoting.ESCAPED_DELIMITERS:
+            unquoted = _remove_escapes(unquoted, header.delimiter, _TSV_ESCAPES if has_tsv_escapes else {})
         fields.append((quoted and escape_pattern.sub(r"\1", quoted)) + unquoted)
         start = match.end()
         if terminator != header.delimiter:
@@ -89,8 +94,7 @@ def parse_row(text: str, start: int, stop: int, header: CsvHeader, quoting: Quot
     return None
 
 
-def _remove_escapes(field: str, delimiter: str) -> str:
-    escapes = _TSV_ESCAPES if delimiter == "\t" else {}
+def _remove_escapes(field: str, delimiter: str, escapes: dict[str, str]) -> str:
     pattern = rf'\\(["\\{re.escape(delimiter)}\r\n{"".join(escapes)}])'
     return re.sub(pattern, lambda match: escapes.get(match[1], match[1]), field)
 
@@ -154,10 +158,11 @@ def detect_quoting(blocks: Iterable[TextBlock], header: CsvHeader) -> FileQuotin
     grammars = _STANDARD_GRAMMAR, _BACKSLASH_GRAMMAR, _NULL_MARKER_GRAMMAR, _PAIRED_BACKSLASH_GRAMMAR
     states: dict[_Grammar, bool | None] = dict.fromkeys(grammars, False)
     is_in_quotes = has_unquoted_escapes = has_literal_backslash = False
+    literal_backslash = _LITERAL_TSV_BACKSLASH if header.delimiter == "\t" else _LITERAL_BACKSLASH
     for content, byte_count, offsets in blocks:
         text, scanned_count = content.decode("latin-1") if offsets else "", 0
         standard_state = states[_STANDARD_GRAMMAR]
-        has_literal_backslash |= bool(_LITERAL_BACKSLASH.search(content[:byte_count].replace(rb"\\", b"")))
+        has_literal_backslash |= bool(literal_backslash.search(content[:byte_count].replace(rb"\\", b"")))
         for offset in offsets:
             if _needs_unquoted_escapes(text, offset, header):
                 lines, scanned_count = content[scanned_count:offset], offset

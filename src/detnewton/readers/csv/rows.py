@@ -36,6 +36,7 @@ _PARSER_THREAD_COUNT = 3
 _BLOCK_BYTES = 4 * 2**20
 _LOOKAHEAD_BYTES = 2**20
 """Buffered beyond a block's last line, for a quoted value that continues on later lines."""
+_TSV_ESCAPE_PATTERN = r"\\[tnr0']"
 
 
 class _FieldCountError(InputError):
@@ -96,19 +97,24 @@ def _parse_block(
 ) -> tuple[pa.Table, int]:
     """Return the block's rows and the next block's line. A row's cells do not depend on the block's other rows."""
     quotings, irregular_lines = list(Quoting), block.find_irregular_lines()
-    first, has_ambiguous_pairs = get_quoting() if block.may_have_escapes() else FileQuoting(Quoting.STANDARD)
+    file_quoting = get_quoting() if block.may_have_escapes() else FileQuoting(Quoting.STANDARD)
+    first, has_ambiguous_pairs, has_tsv_escapes = file_quoting
     if first is not Quoting.STANDARD:
         quotings = [first, *(item for item in Quoting if item not in (first, Quoting.STANDARD))]
         irregular_lines = sorted({*irregular_lines, *block.find_backslash_lines()})
 
     def parse_lines(indexes: list[int]) -> tuple[pa.Table, int]:
-        text, line_numbers, stop_line = block.rewrite_lines(indexes, quotings)
+        text, line_numbers, stop_line = block.rewrite_lines(indexes, quotings, has_tsv_escapes)
         lines = pa.Array.from_buffers(pa.int64(), len(line_numbers), [None, pa.py_buffer(line_numbers)])
         table = _parse_rows(text, header, names)
         if has_ambiguous_pairs:
             _check_backslash_pairs(table, header, line_numbers, first)
             if header.delimiter == "\t" and first is Quoting.STANDARD:
                 _check_tsv_escapes(table, line_numbers)
+        if first is Quoting.ESCAPED_DELIMITERS and not has_tsv_escapes and block.has_tsv_escape():
+            # In `table`, an escaped backslash before a letter looks like an escape.
+            decoded = _parse_rows(block.rewrite_lines(indexes, quotings, has_tsv_escapes=True)[0], header, names)
+            _check_tsv_escapes(table, line_numbers, decoded)
         return table.append_column(LINE_COLUMN, lines), block.first_line + stop_line
 
     with suppress(pa.ArrowInvalid, _FieldCountError):
@@ -137,9 +143,13 @@ def _check_backslash_pairs(table: pa.Table, header: CsvHeader, line_numbers: np.
             )
 
 
-def _check_tsv_escapes(table: pa.Table, line_numbers: np.ndarray) -> None:
+def _check_tsv_escapes(table: pa.Table, line_numbers: np.ndarray, decoded: pa.Table | None = None) -> None:
+    """A cell that is the same in `decoded` has no escape."""
     for name, column in zip(table.column_names, table.columns, strict=True):
-        if len(indexes := pc.indices_nonzero(pc.match_substring_regex(column.cast(pa.binary()), r"\\[tnr0']"))):
+        is_ambiguous = pc.match_substring_regex(column.cast(pa.binary()), _TSV_ESCAPE_PATTERN)
+        if decoded is not None:
+            is_ambiguous = pc.and_(is_ambiguous, pc.not_equal(column, decoded[name]))
+        if len(indexes := pc.indices_nonzero(is_ambiguous)):
             raise AmbiguousEscapeError(
                 f"the backslash in column {name!r} on line {line_numbers[indexes[0].as_py()]} is either an escape, as "
                 "ClickHouse, PostgreSQL and MySQL write it (--escapes all), or text (--escapes none): state the "
@@ -200,6 +210,10 @@ class _Block:
             return bool(re.search(rb"\\(?!N)", self._content))
         return bool(re.search(rf'\\["\\{re.escape(self._delimiter)}\r\n]'.encode(), self._content))
 
+    def has_tsv_escape(self) -> bool:
+        pattern = _TSV_ESCAPE_PATTERN.encode()
+        return self._delimiter == "\t" and bool(re.search(pattern, self._content.replace(rb"\\", b"")))
+
     def find_backslash_lines(self) -> list[int]:
         indexes: list[int] = pc.indices_nonzero(pc.match_substring(self._lines, "\\")).to_pylist()
         return indexes
@@ -213,7 +227,9 @@ class _Block:
         indexes: list[int] = pc.indices_nonzero(is_irregular).to_pylist()
         return indexes
 
-    def rewrite_lines(self, indexes: list[int], quotings: list[Quoting]) -> tuple[bytes | memoryview, np.ndarray, int]:
+    def rewrite_lines(
+        self, indexes: list[int], quotings: list[Quoting], has_tsv_escapes: bool
+    ) -> tuple[bytes | memoryview, np.ndarray, int]:
         """Return the block with standard quoting in the rows at `indexes`, each row's line, and the next block's."""
         is_row_start = np.ones(self.line_count, bool)
         parts: list[bytes | memoryview] = []
@@ -221,7 +237,7 @@ class _Block:
         for index in indexes:
             if index >= next_line:
                 parts.append(content[self.offsets[next_line] : self.offsets[index]])
-                fields, line_count = self._parse_row(index, quotings)
+                fields, line_count = self._parse_row(index, quotings, has_tsv_escapes)
                 if fields:
                     row = self._delimiter.join('"' + field.replace('"', '""') + '"' for field in fields)
                     parts.append(f"{row}\n".encode("latin-1"))
@@ -245,7 +261,7 @@ class _Block:
     def _get_line(self, index: int) -> str:
         return self._content[self.offsets[index] : self.offsets[index + 1]].decode("latin-1")
 
-    def _parse_row(self, index: int, quotings: list[Quoting]) -> tuple[list[str], int]:
+    def _parse_row(self, index: int, quotings: list[Quoting], has_tsv_escapes: bool) -> tuple[list[str], int]:
         """Return the fields of the row that starts on line `index`, or none to omit it, and its number of lines."""
         line = self._get_line(index)
         if not line.strip(self._blank_characters) and line.count('"') % 2 == 0:
@@ -253,7 +269,7 @@ class _Block:
             return [""] * self._field_count if is_row and self.offsets[index] < self._empty_row_limit else [], 1
         for quoting in quotings:
             stop = self.offsets[-1 if quoting.allows_line_breaks else index + 1]
-            if row := parse_row(self._text, self.offsets[index], stop, self._header, quoting):
+            if row := parse_row(self._text, self.offsets[index], stop, self._header, quoting, has_tsv_escapes):
                 line_count = int(self.offsets.searchsorted(row[1])) - index
                 self._check_unambiguous(index, row[0], line_count)
                 return row[0], line_count

@@ -45,7 +45,8 @@ def open_csv(file: DataFile, dialect: CsvDialect, empty_rows: EmptyRows, max_spa
         from detnewton.readers.csv.rows import read_quoting
 
         if dialect.escapes:
-            return FileQuoting(STATED_QUOTINGS[dialect.escapes])
+            has_tsv_escapes = dialect.escapes == "all" and header.delimiter == "\t"
+            return FileQuoting(STATED_QUOTINGS[dialect.escapes], has_tsv_escapes=has_tsv_escapes)
         with open_text(file, dialect) as source:
             return read_quoting(source, header)
 

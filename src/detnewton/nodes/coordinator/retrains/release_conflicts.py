@@ -19,15 +19,44 @@ from detnewton.legacy.mixed_releases import (
 from detnewton.loading.schema_search import search_schemas
 from detnewton.model.cell_text import fold_name
 from detnewton.nodes.coordinator.retrains.file_watcher import SCHEMA_TIMEOUT_SECONDS, FileWatcher
+from detnewton.readers.csv.table import read_text_format
 from detnewton.readers.names import FileFormat
 from detnewton.readers.tables import open_table
 
 
 async def find_release_conflict(spec: RetrainSpec, files: FileWatcher, has_old_workers: bool = False) -> str | None:
-    """Return why they cannot, if so. A quoted literal is a time only if its column holds times.
+    """Return why they cannot, if so.
 
-    Without `has_old_workers`, the result matters only if one connects later, so the search for such a file is short.
+    Without `has_old_workers`, the result matters only if one connects later, so a search of the files is short.
     """
+    timeout_seconds = math.inf if has_old_workers else SCHEMA_TIMEOUT_SECONDS
+    if spec.settings.escapes == "all" and await _may_have_tsv_file(spec, files, timeout_seconds):
+        return "keeps escapes such as \\t in a TSV file with escapes = 'all'; state the delimiter if it is not a tab"
+    return await _find_condition_conflict(spec, files, timeout_seconds)
+
+
+def _iterate_window_files(files: FileWatcher) -> Iterator[DataFile]:
+    for item in files.listing.snapshots if files.listing else ():
+        yield from (files.locate_file(item.catalog.snapshot, entry) for entry in item.files.entries)
+
+
+async def _may_have_tsv_file(spec: RetrainSpec, files: FileWatcher, timeout_seconds: float) -> bool:
+    if spec.settings.delimiter and spec.settings.delimiter != "\t":
+        return False
+    if not (files.listing and files.listing.snapshots[0].files.entries):
+        return True
+
+    def read_delimiters(file: DataFile) -> Iterator[str]:
+        if text_format := read_text_format(open_table(file, spec.settings).schema):
+            yield text_format.delimiter
+
+    csv_files = (file for file in _iterate_window_files(files) if file.format is FileFormat.CSV)
+    result = await run_in_daemon_thread(search_schemas, csv_files, read_delimiters, {"\t"}, timeout_seconds)
+    return bool(result.found_names) or not result.is_complete
+
+
+async def _find_condition_conflict(spec: RetrainSpec, files: FileWatcher, timeout_seconds: float) -> str | None:
+    """A quoted literal is a time only if its column holds times."""
     settings = spec.settings
     if (conflict := describe_settings_conflict(settings)) or not (pairs := list_differing_times(settings)):
         return conflict
@@ -53,12 +82,6 @@ async def find_release_conflict(spec: RetrainSpec, files: FileWatcher, has_old_w
     largest_files = map(partial(files.locate_file, spec.snapshot), [max(entries, key=lambda entry: entry.byte_count)])
     result = await search(largest_files, read_time_columns, names, SCHEMA_TIMEOUT_SECONDS)
     if misread_names and result.is_complete and not result.found_names:
-        window_files = (
-            files.locate_file(item.catalog.snapshot, entry)
-            for item in listing.snapshots
-            for entry in item.files.entries
-        )
-        typed_files = filter(may_store_times, window_files)
-        timeout_seconds = math.inf if has_old_workers else SCHEMA_TIMEOUT_SECONDS
+        typed_files = filter(may_store_times, _iterate_window_files(files))
         result = await search(typed_files, read_time_columns, misread_names, timeout_seconds)
     return describe_column_conflict(settings, result.found_names, result.is_complete)
