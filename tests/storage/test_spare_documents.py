@@ -112,6 +112,7 @@ async def test_repeated_write_leaves_the_space_that_a_commit_needs(start_replica
     with monkeypatch.context() as patch:
         digest = await commit_without_second_copy(replica, patch)
         monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=free_bytes))
+        await replica.history._archive.repair_spare_blobs()  # Waits for a periodic one that has read the real usage.
     await replica.history._archive.repair_spare_blobs()
     assert replica.index.spare_blobs.has_blob(digest) == is_written
 

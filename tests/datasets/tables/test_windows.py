@@ -137,12 +137,18 @@ def test_future_rows_complete_no_hour(tmp_path, write_table, future_offsets):
     assert find_complete_name(root) == f"key={complete_key}"
 
 
+def backdate_commit(directory, version, key):
+    """Date the commit's file half an hour before the hour `key`, even if the current hour has changed since."""
+    write_time = datetime.fromisoformat(f"{key}:00Z") - timedelta(minutes=30)
+    commit = directory / f"_delta_log/{version:020d}.json"
+    start, _, rest = commit.read_text().partition('"modificationTime":')
+    commit.write_text(f'{start}"modificationTime":{int(write_time.timestamp()) * 1000}{rest[13:]}')
+
+
 def test_future_row_completes_no_hour_when_its_time_has_come(tmp_path):
     complete_key, open_key, misdated_key = format_hours([-4, -3, -1])
     write_delta(tmp_path, {complete_key: 50, open_key: 20, misdated_key: 1})
-    commit = tmp_path / f"_delta_log/{2:020d}.json"
-    start, _, rest = commit.read_text().partition('"modificationTime":')
-    commit.write_text(f'{start}"modificationTime":{int(rest[:13]) - 2 * 3_600_000}{rest[13:]}')
+    backdate_commit(tmp_path, 2, misdated_key)
     assert find_complete_name(tmp_path) == f"key={complete_key}"
     write_delta(tmp_path, {misdated_key: 10})
     assert find_complete_name(tmp_path) == f"key={open_key}"
@@ -153,9 +159,7 @@ def test_compaction_keeps_the_write_time_of_rows(tmp_path, is_misdated):
     complete_key, open_key, last_key = format_hours([-4, -3, -1])
     write_delta(write_delta(tmp_path, {complete_key: 50, open_key: 20, last_key: 1}), {last_key: 1})
     for version in (2, 3) if is_misdated else (2,):
-        commit = tmp_path / f"_delta_log/{version:020d}.json"
-        start, _, rest = commit.read_text().partition('"modificationTime":')
-        commit.write_text(f'{start}"modificationTime":{int(rest[:13]) - 2 * 3_600_000}{rest[13:]}')
+        backdate_commit(tmp_path, version, last_key)
     assert DeltaTable(tmp_path).optimize.compact()["numFilesAdded"] == 1
     assert find_complete_name(tmp_path) == f"key={complete_key if is_misdated else open_key}"
 

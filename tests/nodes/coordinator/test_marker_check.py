@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+import sys
 import threading
 from types import SimpleNamespace
 
@@ -27,7 +28,7 @@ from detnewton.nodes.worker.inventory import Storage
 from detnewton.nodes.worker.listing_requests import ListingResponder
 from detnewton.readers.errors import DataUnavailableError
 from detnewton.training.retrain.messages import WorkerIdentity
-from testing.commands import COMMAND, run_command
+from testing.commands import run_command
 from testing.deployment import run_node
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.processes import run_process
@@ -407,6 +408,18 @@ async def test_leader_publishes_only_once_the_worker_has_the_marker(tmp_path):
             task.cancel()
 
 
+LONG_TIMEOUT_PROGRAM = """
+import aiohttp
+from detnewton.cli import main
+from detnewton.nodes import marker_votes
+from detnewton.nodes.coordinator import replica
+
+marker_votes.MARKER_TIMEOUT_SECONDS, replica.PEER_TIMEOUT = 60, aiohttp.ClientTimeout(total=60)
+raise SystemExit(main())
+"""
+"""`long_timeouts` for a replica's process. With the default, a peer that CPU load delays by 1 s abstains."""
+
+
 def test_leader_publishes_private_copies_only_once_a_majority_of_the_replicas_has_the_marker(tmp_path):
     names, config_path = [f"replica-{index}" for index in range(3)], tmp_path / "deployment/deployment.toml"
     write_hour(root := tmp_path / "root", 1, 1)
@@ -414,11 +427,14 @@ def test_leader_publishes_private_copies_only_once_a_majority_of_the_replicas_ha
         addresses = [f"{HOST}:{reserve_port_pair(ports)}" for _ in names]
         options = (f"--replica={address}" for address in addresses)
         assert run_command("init", config_path.parent, "--data", root, *options).returncode == 0
+        config = config_path.read_text().replace("leader_lease = 1.5", "leader_lease = 30")
+        assert "leader_lease = 30" in config, "only the first leader keeps its marker, so it must not be replaced"
+        command = [sys.executable, "-c", LONG_TIMEOUT_PROGRAM, "coordinator"]
         for name in names:
             shutil.copytree(root, tmp_path / name)
             path = config_path.with_name(f"{name}.toml")
-            path.write_text(config_path.read_text().replace(f'"{root}"', f'"{tmp_path / name}"'))
-            stack.enter_context(run_process([*COMMAND, "coordinator", "--config", path, "--name", name]))
+            path.write_text(config.replace(f'"{root}"', f'"{tmp_path / name}"'))
+            stack.enter_context(run_process([*command, "--config", path, "--name", name]))
         credentials = config_path.with_name("credentials")
         client = Client(
             [f"https://{address}" for address in addresses],

@@ -7,6 +7,7 @@ import time
 import pytest
 
 from testing.deployment import run_deployment, run_node
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.shards import build_columns, write_columns
 from testing.waiting import wait_until
 
@@ -24,7 +25,7 @@ def write_shard(directory, name, shard, row_count, modification_time):
 
 
 @contextlib.contextmanager
-def run_rewritten_retrain(directory, period_age_hours, write_age_hours):
+def run_rewritten_retrain(directory, period_age_hours, write_age_hours, rewrite_age_hours=0):
     """`east` has 1,000 rows when the retrain registers it, and then 1,500. Only then does `west` join with 1,000."""
     logical_time = int(time.time()) - period_age_hours * HOUR_SECONDS
     name = time.strftime("hour=%H", time.gmtime(logical_time))
@@ -40,7 +41,7 @@ def run_rewritten_retrain(directory, period_age_hours, write_age_hours):
 
         retrain_id = submit_retrain()
         wait_until(lambda: "coverage is 33.3%" in client.get_retrain(retrain_id).reason)
-        write_shard(directory, name, "east", 1500, time.time())
+        write_shard(directory, name, "east", 1500, time.time() - rewrite_age_hours * HOUR_SECONDS)
         with run_node("worker", "--config", directory / "deployment.toml", *options["west"]):
             yield client, retrain_id, submit_retrain
 
@@ -55,6 +56,24 @@ def wait_for_row_count(client, retrain_id):
 def test_unfinished_retrain_takes_a_correction(tmp_path, period_age_hours, write_age_hours):
     with run_rewritten_retrain(tmp_path, period_age_hours, write_age_hours) as (client, retrain_id, _):
         assert wait_for_row_count(client, retrain_id) == 2500
+
+
+@pytest.mark.parametrize(
+    ("rewrite_age_hours", "is_correction"),
+    [(198, True), pytest.param(175, False, marks=expect_known_issue("the request counts as following the rewrite"))],
+    ids=["same_cycle", "next_cycle"],
+)
+def test_rewrite_that_is_dated_before_the_request_is_taken_only_in_its_own_cycle(
+    tmp_path, rewrite_age_hours, is_correction
+):
+    """As of a copy that keeps the modification times. The files arrive after the request."""
+    with run_rewritten_retrain(tmp_path, 200, 199, rewrite_age_hours) as (client, retrain_id, _):
+        for status in client.follow_retrain(retrain_id, timeout_seconds=120):
+            if "next period began" in status.reason:
+                break
+        assert status.state == "published" or "next period began" in status.reason, status
+        row_count = client.get_model(status.version).row_count if status.state == "published" else None
+    check_expectation(row_count == (2500 if is_correction else None), (status.state, row_count))
 
 
 @pytest.mark.parametrize("allow_older", [False, True])

@@ -23,7 +23,8 @@ from tests.nodes.coordinator.idle_leader import submit_snapshot
 
 SHARDS = ("country=de", "country=fr")
 ROW_COUNT = 5000
-START_TIME = (int(time.time()) // 86400 - 2) * 86400
+START_TIME = (int(time.time()) // 86400 - 3) * 86400
+"""At any time of day, the next period of each hour up to 30 has begun."""
 
 
 class Site:
@@ -35,14 +36,16 @@ class Site:
             (directory / name).mkdir()
 
     def write_snapshot(self, name, seed, change_columns=lambda columns: None, has_manifest=False):
+        staging_root = self.directory / "staging"  # The leader must never list a file in `root`.
         for index, shard in enumerate(SHARDS):
             change_columns(columns := build_columns(ROW_COUNT + seed, seed=(seed, index)))
-            for path in (self.directory / shard, self.root):
+            for path in (self.directory / shard, staging_root):
                 write_columns(path / name / shard / "part-0.parquet", columns)
+        (self.root / name).mkdir(exist_ok=True)
         if has_manifest:
-            run_successfully("manifest", self.root / name, "--write")
-        for shard in SHARDS:
-            shutil.rmtree(self.root / name / shard)
+            run_successfully("manifest", staging_root / name, "--write")
+            (staging_root / name / "_manifest.json").rename(self.root / name / "_manifest.json")
+        shutil.rmtree(staging_root)
         for path in ("root", *SHARDS):
             (self.directory / path / name / "_SUCCESS").write_text(str(next(self._marker_count)))
         return name
