@@ -122,6 +122,48 @@ A further such model read `git diff --diff-filter=MD 582851d 59220c0 -- tests ac
 
 In `test_file_ownership.py` and `test_absent_column.py`, one passing case each became an expected failure when its fix was undone. A further such model found both changes sound.
 
+## After 5eeca01
+
+A further such model read `git diff 5eeca01 7f243d2 -- tests testing`, and ran the former input that it restored.
+
+| Change | Verdict | Repair |
+|---|---|---|
+| `test_private_disk_cycles.py` | Weaker: both rewrites were dated before the request, and now follow it. The new cases are needed, and check the delay and the repeated request too. But the former expected failure still fails: the next period's files count as a correction if they arrive after the request with earlier modification times | Both former cases are back, that one as an expected failure |
+| `test_declared_times.py`, files that the leader cannot list | As strict: the mock now sets `is_unidentified`, as the real listing of such shards does. `test_private_disk_history.py` repeats a constant name on real processes | |
+| `test_long_windows.py`, a correction in the last round | Stricter: both former inputs pass. A second correction of an older hour is a new expected failure | |
+| `tests/control/test_known_issues.py`, two removed expected failures | Stricter: `test_sampling_rates.py` has both inputs. The backtest must be refused, where the earlier rate passed too | |
+| `test_hadoop_checksums.py`, one lookup for each denied directory | Removed behaviour: it required the bug. Its successor has denied lookups in an object store, which must neither fail nor renew the credentials | |
+| `test_offsets_of_both_signs_converge` | Stricter: the same problem, and a comparison with the optimum. The independent solver starts at the product's point, but the objective is convex and it keeps its own stopping rule | |
+| The expected failures of widened decimals, a denied lookup, an unsampled column and quoted times | Stricter: each passes with the same kind of input. The decimal may no longer be refused | |
+| `count_id_sums_twice` in the fault harness | As strict: it passes keyword arguments on, and the checker still reports the defect | |
+| The rest | New cases, shared set-ups, or constants that moved to another module | |
+
+It also read the new tests for causes of intermittent failure. None of these had failed in a run.
+
+| Test | Cause | Repair |
+|---|---|---|
+| `test_compaction_keeps_the_write_time_of_rows`, and the older `test_future_row_completes_no_hour_when_its_time_has_come` | If an hour begins between choosing the keys and writing the files, the row is no longer misdated. Both fail with the previous hour's keys | The write time is derived from the key, and both pass with those keys |
+| `test_leader_publishes_private_copies_only_once_a_majority_of_the_replicas_has_the_marker` | Inferred: a peer that answers after 1 s abstains, and a lease of 1.5 s lets a replica without the marker lead | The votes have the timeouts of the file's other tests, and the lease is 30 s |
+| `test_private_disk_history.py` | Inferred: a waiting retrain could list the files that were in the root while their manifest was built. Whether the files were a replay depended on the time of day | The manifest is built outside the root, and the hours are one day older |
+| `test_repeated_write_leaves_the_space_that_a_commit_needs` | Inferred: a periodic repair could read the real free space, and write after the fault was removed | The test waits for that repair |
+
+## A checker of client histories, after a deleted model's versions left the list
+
+The same model judged an adapted copy of an outside checker. The original requires every version to be in its model's list. The
+[manual](../../../docs/models.md) and the changelog state that a deleted model's versions are no longer listed, so that rule is outdated.
+
+The copy reads those versions from the replicas' disks, requires a later deletion for each, and also compares every replica's entries. It was weaker in one rule:
+it did not know their origin, and so did not check that a promotion keeps the label. The reviewer derived the origin from the entries, and added the rule that no
+version is listed after its model's deletion. These runs at 7f243d2 have both, 90 s of load and an `audit` of every disk.
+
+| Replicas | Seed | Exchanges | Versions | Faults | Deletions | Violations |
+|---|---|---|---|---|---|---|
+| 3 | 83003 | 7,338 | 204 | 21 | 1 | 0 |
+| 5 | 83005 | 6,794 | 159 | 24 | 2 | 0 |
+
+Earlier runs had read a coefficient file from a follower just after its prune, which the manual allows for 0.1 s. That did not recur: the first read got a 404,
+from the leader in one run and from a follower in the other. So its duration is still not measured.
+
 ## Two outside scripts
 
 The second model also judged two scripts that were written against 0.3.0.
