@@ -7,7 +7,7 @@ It was a known limit of the [workers' check of markers](stale-majority-publishes
 **Cause.** Only a sample of 15 workers was asked. Those with their own copies, of release 0.5.0, or without the directory abstain, and no vote counted as consent.
 
 **Fix.** If no sampled worker votes on a snapshot, all workers are asked. If none of those does, the other replicas are, also for a root with only manifests. The publication
-waits while a majority of the replicas has the files without the marker. Such an objection stands until its replica has the marker. The replicas do not outvote
+waits while a majority of the replicas has the files without the marker. Such an objection stands until its replica answers without it. At first only a marker ended it, so deleted copies blocked later windows. The replicas do not outvote
 a leader whose workers agree with it, because then either side can be the stale one.
 
 **What no fix can do.** If every node with a mount shows the marker, each has the same input as if it had not been deleted. That includes a single replica whose workers

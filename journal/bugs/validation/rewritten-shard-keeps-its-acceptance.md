@@ -7,7 +7,7 @@ Under `hour-%H`, a rejected hour entered the next window because the previous da
 
 **Cause.** The gate skips the snapshots whose key it has accepted. That key came from the leader's listing, which has only the name if neither the root nor a manifest identifies the files.
 
-**Fix.** The gate's key includes the hashes that the workers have stated. A retrain starts with the stored registrations, and each round's close computes the keys again.
+**Fix.** The key of an acceptance includes the hashes that the workers have stated. A retrain starts with the stored registrations, and each round's close computes the keys again.
 If an older snapshot then lacks its acceptance, the attempt returns to round 1, which asks for that snapshot's sums.
 
 **Rejected, on paper.** Judging every such snapshot in every window needs no content, but scores all older rows each hour, and blames them for any rejection.

@@ -41,6 +41,8 @@ class ServedFit(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaul
     """See `LossComparison.dispersion`."""
     keys: list[str] = []
     """Of the snapshots of its window."""
+    newest_content: str = ""
+    """`Review.newest_content`"""
     snapshots: dict[str, TrainedSnapshot] = {}
     """The same snapshots, by name."""
     row_count: int | None = None

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
-from detnewton.formats.pattern_derivation import derive_pattern
+from detnewton.formats.content_digests import has_changed_shard
 from detnewton.formats.reports import FailedCheck
 from detnewton.formats.settings import RetrainSpec, TrainingSettings
-from detnewton.formats.snapshot_pattern import find_last_period, is_wrapping, parse_logical_time
+from detnewton.formats.snapshot_pattern import find_last_period, is_wrapping
 from detnewton.model.encoding import Encoding, group_feature_names
 from detnewton.optimizer.responses import Response, get_part_key
 from detnewton.optimizer.statistics.column_modes import ColumnModes, combine_modes
@@ -26,7 +26,7 @@ from detnewton.optimizer.statistics.snapshot_sums import (
 )
 from detnewton.optimizer.update import Update
 from detnewton.validation.baseline import Baseline
-from detnewton.validation.ledger import compute_snapshot_key, has_content_key
+from detnewton.validation.ledger import compute_snapshot_key, get_snapshot_key
 from detnewton.validation.named_table import NamedTable
 from detnewton.validation.served_model import InputChange
 from detnewton.validation.units import ColumnScales, DeviationChange
@@ -80,9 +80,11 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
     """That of the model in service. Once the retrain has converged, the one that its publication establishes."""
     snapshots: list[str]
     keys: list[str]
-    """See `_compute_keys`."""
+    """Each is a `compute_snapshot_key`, which `update_content` may extend."""
     content_keys: list[str] = []
     """See `compute_content_key`. Each round updates them, because workers state their content during the retrain."""
+    newest_content: str = ""
+    """`compute_content_digest` of the newest snapshot."""
     logical_times: dict[int, int] = {}
     """The newest snapshot's, if it has one, and those of the older ones if their names recur."""
     snapshot_ages: tuple[int, ...] = ()
@@ -116,6 +118,18 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
 
     def get_content_keys(self) -> list[str]:
         return self.content_keys or self.keys
+
+    def update_content(self, content_keys: list[str], newest_content: str) -> "Review":
+        """A snapshot keeps its key in the model in service, unless workers state other files under the newest name.
+
+        A shard that only one of the two retrains knows is no such change.
+        """
+        served = self.baseline.served
+        served_keys = {get_snapshot_key(key): key for key in served.keys}
+        keys = [served_keys.get(key, key) for key in map(get_snapshot_key, self.keys)]
+        if keys[:1] == served.keys[:1] and has_changed_shard(served.newest_content, newest_content):
+            keys[0] = content_keys[0]
+        return replace(self, keys=keys, content_keys=content_keys, newest_content=newest_content)
 
     def needs_further_sums(self, content_keys: list[str], settings: TrainingSettings) -> bool:
         """Return whether `content_keys` withdraw the acceptance of a snapshot, whose sums no round has asked for."""
@@ -202,22 +216,6 @@ def _find_logical_times(names: list[str], spec: RetrainSpec) -> dict[int, int]:
     return times
 
 
-def _compute_keys(
-    catalogs: list[Catalog], spec: RetrainSpec, logical_times: dict[int, int], served_keys: list[str]
-) -> list[str]:
-    """Extend `compute_snapshot_key` by the logical time, if the name recurs and the key does not cover the files.
-
-    An older snapshot keeps a key without a time that release 0.5.0 has stored for the model in service.
-    """
-    keys, pattern = [], spec.snapshot_pattern or derive_pattern(spec.snapshot) or ""
-    for age, catalog in enumerate(catalogs):
-        key = compute_snapshot_key(catalog, spec.settings)
-        is_ambiguous = not has_content_key(catalog) and parse_logical_time(pattern, catalog.snapshot) is None
-        has_time = is_ambiguous and age in logical_times and not (age > 0 and key in served_keys)
-        keys.append(f"{key}:{logical_times[age]}" if has_time else key)
-    return keys
-
-
 def start_review(
     catalogs: list[Catalog],
     spec: RetrainSpec,
@@ -236,8 +234,6 @@ def start_review(
     input_columns = sorted(group_feature_names(feature_names, encoding)), settings.missing, settings.categorical
     column_digest = compute_digest(encode_value(input_columns))[:16] if settings.window > 1 else ""
 
-    logical_times = _find_logical_times(names, spec)
-
     def select_columns(scales: list[ColumnScales]) -> list[ColumnScales]:
         return [item.select_columns(baseline.feature_names, feature_names) for item in scales]
 
@@ -253,9 +249,9 @@ def start_review(
             compatible_keys=baseline.compatible_keys if column_digest == baseline.column_digest else [],
         ),
         snapshots=names,
-        keys=_compute_keys(catalogs, spec, logical_times, baseline.served.keys),
+        keys=[compute_snapshot_key(catalog, settings) for catalog in catalogs],
         content_keys=list(content_keys),
-        logical_times=logical_times,
+        logical_times=_find_logical_times(names, spec),
         snapshot_ages=spec.snapshot_ages,
         failed_check=context.failed_check,
         is_independent=context.is_independent,

@@ -275,6 +275,7 @@ class _WindowValidator:
         return replace(
             self._comparison.summarize_fit() if self._comparison else ServedFit(),
             keys=self._review.keys,
+            newest_content=self._review.newest_content,
             total_weights=self._sum_total_weights(),
             row_count=round(self._window.row_count),
             snapshots={

@@ -66,7 +66,7 @@ class Pool:
 
     async def fetch_votes(self, name, request):
         location = DataLocation(**self.get_roots(name))
-        return {} if name in self.silent_names else await MarkerVoter().collect_votes(location, request)
+        return None if name in self.silent_names else await MarkerVoter().collect_votes(location, request)
 
     def add_worker(self, *absent_patterns, site="east", is_private=False, has_old_release=False):
         identity = WorkerIdentity(f"worker-{len(self.workers)}", site)
@@ -296,6 +296,17 @@ async def test_objection_of_a_replica_stands_until_it_has_the_marker(tmp_path):
     pool.silent_names.remove("peer-1")
     (tmp_path / "peer-1/west" / MARKER).touch()
     await pool.check_markers()
+
+
+async def test_objection_of_a_replica_ends_with_its_copy(tmp_path):
+    pool = Pool(tmp_path)
+    pool.add_worker(is_private=True)
+    for _ in range(2):
+        pool.add_peer(MARKER)
+    with pytest.raises(IncompleteSnapshotError):
+        await pool.check_markers()
+    shutil.rmtree((tmp_path / "peer-0" / MARKER).parent)
+    assert await pool.check_markers() is None
 
 
 async def test_stale_replicas_do_not_outvote_the_leader_and_its_workers(tmp_path):

@@ -112,11 +112,12 @@ def test_follow_up_with_a_returned_shard_has_the_served_rows(site):
     assert status.served_evaluation.is_in_sample
 
 
-def test_new_rows_under_a_constant_name_are_out_of_sample(site):
+@pytest.mark.parametrize("has_times", [True, False])
+def test_new_rows_under_a_constant_name_are_out_of_sample(site, has_times):
+    times = [{"logical_time": START_TIME + 3600 * hour} if has_times else {} for hour in range(3)]
     with site.run_cluster(has_root=False) as client:
         statuses = [
-            publish_snapshot(client, site.write_snapshot("latest", hour), logical_time=START_TIME + 3600 * hour)[0]
-            for hour in range(3)
+            publish_snapshot(client, site.write_snapshot("latest", hour), **times[hour])[0] for hour in range(3)
         ]
     assert [status.served_evaluation.is_in_sample for status in statuses[1:]] == [False, False]
 

@@ -99,6 +99,7 @@ class ClosedRound:
     readers: Readers
     responsive_sites: frozenset[str]
     content_keys: list[str]
+    newest_content: str
     summary_fields: dict[str, Any]
     """Those of the `RoundSummary` that describe the round's course, and not its result."""
 
@@ -189,7 +190,7 @@ class ClosedRound:
         if checkpoint.ids and id_sums and update.gap_bound is not None:
             field_fits = describe_field_fits(checkpoint.ids, vectors, id_sums.field_sums)
         review, violations, report, evaluation = validate_round(
-            replace(checkpoint.review, content_keys=self.content_keys),
+            checkpoint.review.update_content(self.content_keys, self.newest_content),
             self.round.state,
             self.inputs.responses,
             update,

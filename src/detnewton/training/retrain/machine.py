@@ -19,6 +19,7 @@ import numpy as np
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Window
 from detnewton.formats.codec import FORMAT_VERSION, compute_digest, encode_value
+from detnewton.formats.content_digests import compute_content_digest
 from detnewton.formats.registrations import RegistrationContext, SnapshotRegistration
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSettings
@@ -608,6 +609,7 @@ class RetrainMachine:
             readers=supervisor.scheduler.readers,
             responsive_sites=frozenset(worker.site for worker in self.members.workers.values() if worker.is_responsive),
             content_keys=self._compute_content_keys(),
+            newest_content=compute_content_digest([self._copies.comparisons[0].list_worker_fingerprints()]),
             summary_fields=self.members.reporter.summarize_round(supervisor, now),
         )
         counted = supervisor.layout_id, int(supervisor.is_counted.sum())

@@ -7,8 +7,8 @@ from detnewton.concurrency.tasks import start_task
 from detnewton.nodes.coordinator.inputs.snapshots import IncompleteSnapshotError
 from detnewton.training.retrain.messages import ListingRequest
 
-VoteFetcher = Callable[[str, ListingRequest], Awaitable[dict[str, bool]]]
-"""Returns the `ListingReport.marker_votes` of the named peer. They are empty if it does not answer."""
+VoteFetcher = Callable[[str, ListingRequest], Awaitable[dict[str, bool] | None]]
+"""Returns the `ListingReport.marker_votes` of the named peer, or None if it does not answer."""
 
 
 class PeerMarkerCheck:
@@ -29,7 +29,9 @@ class PeerMarkerCheck:
         votes = await self._poll_peers(request, query.sampled_paths, peers, majority_count)
         for snapshot in query.sampled_paths:
             earlier = self._objectors.pop(key := (request.site, snapshot, query.marker), set())
-            objectors = {peer for peer in peers if not votes.get(peer, {}).get(snapshot, peer not in earlier)}
+            objectors = (earlier & peers) - votes.keys() | {
+                peer for peer in votes if votes[peer].get(snapshot) is False
+            }
             if len(objectors) >= majority_count:
                 self._objectors[key] = objectors
                 raise IncompleteSnapshotError(
@@ -45,7 +47,8 @@ class PeerMarkerCheck:
         votes: dict[str, dict[str, bool]] = {}
 
         async def fetch_votes(peer: str) -> None:
-            votes[peer] = await self._fetch_votes(peer, request)
+            if (answer := await self._fetch_votes(peer, request)) is not None:
+                votes[peer] = answer
 
         def may_be_refused(snapshot: str) -> bool:
             return len(peers) - sum(item.get(snapshot, False) for item in votes.values()) >= majority_count
