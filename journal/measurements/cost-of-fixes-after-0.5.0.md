@@ -1,6 +1,7 @@
 # The cost of the bug fixes after release 0.5.0
 
-At `be7da85e`, the newest commit that was measured, no job's median was more than 3% slower than in the release, whose runs a busier host had disturbed more.
+At `89a0502c`, the newest commit that was measured, the median of `train` equals the release's, and that of the second warm hour is 21% longer, on a disturbed host.
+At `be7da85e`, no job's median was more than 3% slower than in the release, whose runs a busier host had disturbed more.
 At `b8a1888d`, the median of `train` was 12% slower than in the release, within the range of the release's runs. The other jobs were 2 to 4% slower.
 At `40aaa414`, no job's median was more than 5% slower than in the release. An earlier series on a contended host
 had medians up to 22% slower, which two later series did not repeat. Three runs on these hosts cannot resolve a cost of a few percent.
@@ -17,7 +18,22 @@ PATH=$PWD/.tools/bin:$PATH PYTHONPATH=. .venv/bin/python -P NEWER_CHECKOUT/bench
 Their independent gaps were at most 2e-10. `train --ids` has 1M rows, 13 numeric and 26 id columns, and 606,591 ids. Its gap was not checked,
 but all 24 runs took 17 rounds to an objective of 0.0531005519.
 
-## The newest commit, `be7da85e`
+## The newest commit, `89a0502c`
+
+This series had the options `--workers 8 --repeats 1`, and one untimed pair came first. The vCPUs waited for 21, 13 and 1 s in all during the release's runs, and 19, 10 and 30 s during the others.
+The second warm hour was slower in all three pairs, and the first in two. The cause was not traced; each publication now needs a listing and a check of the markers after its last round.
+
+| Job | Release | `89a0502c` | Medians | Ratio |
+|---|---|---|---|---|
+| `train` | 3.83; 4.04; 3.68 | 3.91; 3.79; 3.13 | 3.83, 3.79 | 0.99 |
+| `train --workers 1` | 7.12; 7.32; 5.61 | 7.51; 7.44; 5.67 | 7.12, 7.44 | 1.04 |
+| `train --ids` | 8.84; 8.91; 6.94 | 8.86; 9.09; 7.26 | 8.84, 8.86 | 1.00 |
+| `train --ids --workers 1` | 9.14; 9.02; 6.83 | 10.18; 9.43; 7.58 | 9.02, 9.43 | 1.05 |
+| A pool of 8, the cold hour | 2.67; 2.47; 2.10 | 2.65; 2.56; 2.29 | 2.47, 2.56 | 1.04 |
+| A pool of 8, the warm hour 1 | 1.50; 1.54; 1.23 | 1.54; 1.47; 1.46 | 1.50, 1.47 | 0.98 |
+| A pool of 8, the warm hour 2 | 1.47; 1.41; 1.20 | 1.70; 1.53; 2.31 | 1.41, 1.70 | 1.21 |
+
+## At `be7da85e`
 
 One untimed pair came first. The vCPUs waited for 7, 12 and 21 s in all during the release's runs, and 1 to 2 s during the others, which favours the newer commit.
 

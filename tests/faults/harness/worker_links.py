@@ -219,6 +219,10 @@ class _FrameParser:
             if raw_bytes[0] == _TEXT_FRAME or (is_message and self._chunks):
                 self._chunks.append(frame)
                 raw_chunks, (header, *payloads) = zip(*self._chunks, strict=True)
+                if payloads and raw_bytes[0] == _TEXT_FRAME:  # The sender has cancelled the message.
+                    self._chunks = []
+                    yield b"".join(raw_chunks), []
+                    continue
                 if sum(map(len, payloads)) < int(header):
                     continue
                 raw_bytes, payload, self._chunks = b"".join(raw_chunks), b"".join(payloads), []
