@@ -7,7 +7,6 @@ import pytest
 from scipy.special import expit
 
 from testing.commands import run_command
-from testing.retrains import publish_retrain
 from testing.shards import write_columns
 
 RATES = 0.25, 0.25, 1.0, 1.0
@@ -72,10 +71,3 @@ def test_backtest_of_a_recreated_model_refuses_the_hours_of_another_rate(cluster
     assert result.returncode == 2 and "may be any of [0.25, 1.0]" in result.stderr
     assert run_command(*command, "--first", "hour-2").returncode == 0
     assert run_command(*command, "--last", "hour-1", "--negative-sampling-rate", 0.25).returncode == 0
-
-
-def test_window_keeps_an_hour_that_another_model_has_sampled_by_its_condition(cluster):
-    settings = {"where": "label = 1 OR x < -0.6", "negative_sampling_rate": 0.25, "gate": False}
-    publish_retrain(cluster.client, "hour-2", model="fast", **settings)
-    model = cluster.client.get_model(publish_hour(cluster, 3, window=2).version)
-    assert model.row_count == 80_000 and model.intercept == pytest.approx(-2.5, abs=0.1)

@@ -272,3 +272,18 @@ def test_isolated_replica_does_not_restore_a_model_whose_deletion_was_confirmed(
     assert client.get_model() == replica.model
     replica.model, replica.extra_headers = build_id_model(deleted.version + 2), [f"{UNCONFIRMED_HEADER}: true"]
     assert client.get_model() == replica.model
+
+
+def test_new_client_drops_an_isolated_replicas_model_that_the_quorum_has_deleted(replica, monkeypatch):
+    deleted, send_request, isolated_url = replica.model, Endpoint.send_request, f"{replica.url}/isolated"
+
+    def send_to_either_replica(endpoint, *arguments, **options):
+        is_isolated = endpoint.url == isolated_url
+        replica.model, replica.extra_headers = (deleted, [f"{UNCONFIRMED_HEADER}: true"]) if is_isolated else (None, [])
+        return send_request(endpoint, *arguments, **options)
+
+    monkeypatch.setattr(Endpoint, "send_request", send_to_either_replica)
+    monkeypatch.setattr("detnewton.client.channel.download_coefficients", lambda *_, **__: None)
+    for _ in range(20):
+        with pytest.raises(NotFoundError):
+            Client([isolated_url, replica.url], TOKEN, timeout_seconds=0, allow_unconfirmed=True).get_model()

@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 
+import pytest
 from msgspec.structs import replace
 
 from detnewton.control import commands
@@ -39,10 +40,11 @@ def test_majority_whose_clocks_are_behind_publishes_no_skipped_hour():
     check_expectation(world.get_served_snapshot() == "hour-10", world.get_served_snapshot())
 
 
-@expect_known_issue("a condition that does not name the label may be harmless, and its rate that of the files")
-def test_window_ignores_the_rate_of_a_model_that_samples_through_another_column():
+@expect_known_issue("a window takes another model's rate for that of the files, whatever its where")
+@pytest.mark.parametrize("where", ["label = 1 OR bucket = 0", "clicks > 0 OR bucket = 0"])
+def test_window_ignores_the_rate_of_a_model_that_samples_by_its_condition(where):
     world = World(hours=range(4))
-    assert world.submit("hour-2", model="fast", negative_sampling_rate=0.25, where="clicks > 0 OR bucket = 0")
+    assert world.submit("hour-2", model="fast", negative_sampling_rate=0.25, where=where)
     assert world.finish()
     conflicts = find_rate_conflicts(world.state, world.build_request("hour-3"), {"hour-2": 2})
     check_expectation(not conflicts, conflicts)

@@ -329,21 +329,6 @@ def test_recreated_model_keeps_the_rates_of_recurring_names(model, expected):
     assert list(find_rate_conflicts(world.state, request, {f"hour-{n}": 3600 * n for n in range(4)})) == expected
 
 
-@pytest.mark.parametrize(
-    ("where", "expected"),
-    [
-        ("label = 0 OR label = 1", ["hour-1"]),
-        ("country = 'de' AND (label = 0 OR label = 1)", ["hour-1"]),
-        ("(label = 0 AND x > 0) OR (label = 1 AND x > 0)", ["hour-1"]),
-        ("country = 'de' AND (label = 1 OR bucket = 0)", []),
-        ("NOT (label = 0 AND bucket > 0)", []),
-    ],
-)
-def test_rate_describes_the_files_unless_the_whole_condition_depends_on_the_label(where, expected):
-    world = publish_rates(("fast", 1, 0.5), where=where)
-    assert list(find_rate_conflicts(world.state, world.build_request("hour-2"), {"hour-1": 1})) == expected
-
-
 @pytest.mark.parametrize("model", ["default", "fast"])
 def test_backtest_ignores_the_rate_of_a_model_with_another_condition(model):
     world = publish_rates(("fast", 2, 0.25), where="label = 1 OR bucket = 0")
@@ -416,7 +401,7 @@ def test_resubmission_passes_the_condition_of_a_rate_to_the_skipped_snapshots():
         (0.25, {}, [None, None, None, 1]),
         (0.25, {"where": "country = 'US'"}, [None, None, None, 1]),
         (1.0, {}, [1, 1, 1, 1]),
-        (0.25, {"where": SAMPLING_CONDITION}, [1, 1, 1, 1]),
+        (0.25, {"where": SAMPLING_CONDITION}, [None, None, None, 1]),
         (0.25, {"label": "converted"}, [1, 1, 1, 1]),
     ],
 )
@@ -441,30 +426,17 @@ def test_backtest_compares_the_rate_of_a_deleted_model_only_in_its_cycle(hour, i
 @pytest.mark.parametrize("is_deleted", [False, True])
 @pytest.mark.parametrize("is_promoted", [False, True])
 @pytest.mark.parametrize(
-    ("condition", "is_skipped"),
-    [
-        (SAMPLING_CONDITION, False),
-        ("NOT (LABEL = 0 AND bucket > 0)", False),
-        ("country = 'US' AND (label > 0 OR bucket IN (0, 1))", False),
-        ("label IN (1) OR bucket = 0", False),
-        ("country = 'US'", True),
-        ("label IS NOT NULL", True),
-        ("label >= 0 AND country = 'US'", True),
-        ("label IN (0, 1)", True),
-        ("label <= impressions", True),
-        ("label != 'unknown'", True),
-    ],
+    "condition",
+    ["country = 'US'", "label = 0 OR label = 1", "NOT (label = 1 AND x > 3)", "NOT (label = 0 AND is_bot = 1)"],
 )
-def test_window_ignores_the_rate_of_a_model_that_samples_by_its_condition(
-    condition, is_skipped, is_promoted, is_deleted
-):
+def test_rate_of_a_model_with_another_condition_may_be_that_of_the_files(condition, is_promoted, is_deleted):
     world = publish_rates(("fast", 2, 0.25), where=condition, publish=not is_promoted)
     assert not is_promoted or world.republish(-1)
     if is_deleted:
         world.apply(commands.DeleteModel("fast", revision=world.state.revision))
     world.fail_over()
     model = "fast" if is_deleted else "default"
-    assert bool(find_rate_conflicts(world.state, world.build_request("hour-3", model), {"hour-2": 2})) == is_skipped
+    assert list(find_rate_conflicts(world.state, world.build_request("hour-3", model), {"hour-2": 2})) == ["hour-2"]
     request = world.build_request("hour-3", model, where=condition, negative_sampling_rate=0.5)
     assert list(find_rate_conflicts(world.state, request, {"hour-2": 2})) == ["hour-2"]
 

@@ -20,12 +20,12 @@ WRITERS = {
 }
 
 
-def create_rows():
+def create_rows(ids=IDS):
     generator = np.random.default_rng(0)
     indices, sites = generator.integers(len(IDS), size=1000), generator.integers(2, size=1000)
     labels = (generator.logistic(size=1000) < indices % 3 - sites).astype(int)
     return pa.table(
-        {"x": generator.normal(size=1000), "ad": pa.array(IDS).take(indices), "site": sites, "label": labels}
+        {"x": generator.normal(size=1000), "ad": pa.array(ids).take(indices), "site": sites, "label": labels}
     )
 
 
@@ -33,11 +33,14 @@ def compute_loss(model, path):
     return evaluate_files(model, str(path), DataSettings()).log_loss
 
 
-def test_csv_file_scores_as_its_parquet_file(tmp_path):
-    pq.write_table(rows := create_rows(), path := tmp_path / "rows.parquet")
+@pytest.mark.parametrize(
+    ("last_id", "writer_names"), [(IDS[-2], list(WRITERS)), (23_456_789_000, ["decimal_comma", "exponent", "both"])]
+)
+def test_csv_file_scores_as_its_parquet_file(tmp_path, last_id, writer_names):
+    pq.write_table(rows := create_rows([*IDS[:-2], last_id, None]), path := tmp_path / "rows.parquet")
     model = train_model(path, ids=("ad",), cross=("site:ad",), id_l2=1e-3)
-    for name, write_frame in WRITERS.items():
-        write_frame(rows.to_pandas(), csv_path := tmp_path / f"{name}.csv")
+    for name in writer_names:
+        WRITERS[name](rows.to_pandas(), csv_path := tmp_path / f"{name}.csv")
         assert compute_loss(model, csv_path) == pytest.approx(compute_loss(model, path), rel=1e-6), name
 
 

@@ -10,6 +10,8 @@
 
 **Failed attempt.** The first fix accepted a version above the client's. A client that held version 5 then returned the isolated replica's deleted version 9.
 
+A new client still returned it if the isolated replica was its first URL, because it compared the quorum's answer with the version that it had held before that request. It now uses the one that it has just received.
+
 **Test.** `test_isolated_replica_does_not_restore_a_model_whose_deletion_was_confirmed` in `tests/client/test_confirmation.py`.
 
 **Cost.** If the model is published again and the quorum is lost before the client reads it, the client gets `NotFoundError` until the quorum returns.

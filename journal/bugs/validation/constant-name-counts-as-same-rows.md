@@ -7,9 +7,10 @@ An id model that was 5.4% worse on new rows passed, because the model in service
 
 **Cause.** As with [the rewritten hour](rewritten-shard-keeps-its-acceptance.md), all hours had one key.
 
-**Fix.** The model in service stores a short hash of each shard of its newest snapshot. If a shard that both retrains know has changed under that name, the snapshot gets another key. Otherwise it keeps the stored one.
+**Fix.** The model in service stores a short hash of each shard of its newest snapshot. If a shard that both retrains know has changed under that name, and the logical times are not known to be equal, the snapshot gets another key. Otherwise it keeps the stored one.
 
 **Failed attempt.** Adding the logical time to the key missed requests without one, and matched no key of release 0.5.0. After an upgrade, an hour that had lost half of its clicks then passed, and after a rollback a healthy one was rejected.
+Giving a correction of the same time another key kept its first version's click rate accepted.
 
 **Test.** `test_new_rows_under_a_constant_name_are_out_of_sample` in `tests/nodes/coordinator/test_private_disk_history.py`.
 

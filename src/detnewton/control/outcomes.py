@@ -6,7 +6,7 @@ from detnewton.control.draft import StateDraft
 from detnewton.control.order import parse_snapshot
 from detnewton.control.recurring_names import release_files
 from detnewton.control.registrations import release_untrained_files
-from detnewton.control.snapshots import build_condition_fields, list_omitted_columns
+from detnewton.control.snapshots import compute_condition_key, list_omitted_columns
 from detnewton.control.state import Attempt, Interruption, Origin, Retrain, Sampling, SnapshotRecord, TrainingRequest
 from detnewton.formats.reports import GateMeasure, Outcome, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
@@ -178,7 +178,7 @@ def record_attempt_sampling(draft: StateDraft, request: TrainingRequest, attempt
         sampling_key=attempt.files.snapshot_key if attempt.files else "",
         sampling_version=attempt.rounds[-1].version if attempt.rounds else 0,
         interrupted_columns=interrupted_columns if is_unpublished else None,
-        **build_condition_fields(request.settings),
+        sampling_condition=compute_condition_key(request.settings),
     )
 
 

@@ -11,7 +11,7 @@ from detnewton.control.labels import reserve_labels
 from detnewton.control.order import resolve_snapshot
 from detnewton.control.outcomes import interrupt_attempt
 from detnewton.control.site_rows import record_published_sites
-from detnewton.control.snapshots import build_condition_fields
+from detnewton.control.snapshots import compute_condition_key
 from detnewton.control.state import (
     Attempt,
     ClusterState,
@@ -160,7 +160,9 @@ def _record_chosen_sampling(draft: StateDraft, source: TrainedVersion, publicati
             sampling_key=key,
             sampling_version=version,
             interrupted_columns=None,
-            **(build_condition_fields(retrain.request.settings) if retrain else {}),
+            sampling_condition=compute_condition_key(retrain.request.settings)
+            if retrain
+            else record.sampling_condition,
         )
 
 

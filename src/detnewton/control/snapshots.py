@@ -3,10 +3,6 @@
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from contextlib import suppress
-from typing import Any
-
-import numpy as np
 
 from detnewton.control.state import ClusterState, ModelRecord, Sampling, SnapshotRecord, TrainingRequest
 from detnewton.errors import InputError
@@ -16,18 +12,7 @@ from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
 from detnewton.formats.snapshot_pattern import is_wrapping, matches_pattern, parse_logical_time
 from detnewton.model import Model
 from detnewton.model.cell_text import fold_name
-from detnewton.row_filter.tree import (
-    TRUE,
-    CellPredicate,
-    Predicate,
-    RowFilter,
-    compute_truth_bounds,
-    iterate_predicates,
-)
-from detnewton.row_filter.values import evaluate_cell
 from detnewton.validation.ledger import ValidationResult, has_content_key
-
-_MAX_ENUMERATED_PREDICATE_COUNT = 12
 
 
 def _get_verdict(model: ModelRecord, catalog: Catalog, settings: TrainingSettings) -> ValidationResult | None:
@@ -82,31 +67,6 @@ def find_rate_conflicts(
 def compute_condition_key(settings: TrainingSettings) -> str:
     """It is empty without `where`."""
     return compute_digest(settings.where.encode())[:16] if settings.where else ""
-
-
-def build_condition_fields(settings: TrainingSettings) -> dict[str, Any]:
-    """Return the fields of `SnapshotRecord` that describe `where`."""
-    is_sampled = False
-    with suppress(InputError, ValueError):  # The condition, or its comparison with a label, is invalid.
-        is_sampled = settings.row_filter is not None and _depends_on_label(settings.row_filter, settings.label)
-    return {"sampling_condition": compute_condition_key(settings), "is_sampled_by_condition": is_sampled}
-
-
-def _depends_on_label(condition: RowFilter, label: str) -> bool:
-    """Return whether some truth values of the other predicates select only one label. False if there are too many."""
-    predicates = list(dict.fromkeys(iterate_predicates(condition)))
-    on_label = [x for x in predicates if isinstance(x, CellPredicate) and fold_name(x.column) == fold_name(label)]
-    others = [item for item in predicates if item not in on_label]
-    if not on_label or len(others) > _MAX_ENUMERATED_PREDICATE_COUNT:
-        return False
-    assignments = np.arange(2 ** len(others))
-
-    def select_assignments(value: int) -> Any:
-        truths: dict[Predicate, Any] = {item: (assignments >> index & 1) * TRUE for index, item in enumerate(others)}
-        truths.update((item, evaluate_cell(item, value)) for item in on_label)
-        return compute_truth_bounds(condition, lambda item: (truths[item], truths[item]))[0] == TRUE
-
-    return bool(np.any(select_assignments(0) != select_assignments(1)))
 
 
 def list_omitted_columns(record: SnapshotRecord, settings: TrainingSettings) -> list[str]:
@@ -222,25 +182,13 @@ def _get_samplings(records: Mapping[str, SnapshotRecord]) -> dict[str, Sampling]
     return {name: record.sampling for name, record in records.items() if record.sampling}
 
 
-def _select_file_samplings(records: Mapping[str, SnapshotRecord], request: TrainingRequest) -> dict[str, Sampling]:
-    """Omit the rates that another `where` has caused. One that changes under the same `where` describes the files."""
-    rates, own_condition = defaultdict[str, set[float]](set), compute_condition_key(request.settings)
-    for record in records.values():
-        if record.sampling and record.is_sampled_by_condition and record.sampling_condition != own_condition:
-            rates[record.sampling_condition].add(record.sampling.rate)
-    omitted_conditions = {condition for condition, values in rates.items() if len(values) == 1 and values != {1}}
-    return _get_samplings(
-        {name: record for name, record in records.items() if record.sampling_condition not in omitted_conditions}
-    )
-
-
 def _iterate_other_samplings(
     state: ClusterState, request: TrainingRequest
 ) -> Iterator[tuple[str, dict[str, Sampling]]]:
     """Yield the statements of the other models, and then of a deleted one of the same name, by precedence."""
     for model_name in sorted(state.models.keys() - {request.model}, key=lambda name: (name != DEFAULT_MODEL, name)):
-        yield model_name, _select_file_samplings(state.models[model_name].snapshots, request)
-    samplings = _select_file_samplings(state.deleted_samplings.get(request.model, {}), request)
+        yield model_name, _get_samplings(state.models[model_name].snapshots)
+    samplings = _get_samplings(state.deleted_samplings.get(request.model, {}))
     yield request.model, {name: item for name, item in samplings.items() if not _is_recurring(request, name)}
 
 
@@ -308,7 +256,7 @@ def _find_deleted_rates(state: ClusterState, request: TrainingRequest) -> dict[s
     times = {name: record.time.value for name, record in records.items() if record.time}
     return {
         name: sampling.rate
-        for name, sampling in _select_file_samplings(records, request).items()
+        for name, sampling in _get_samplings(records).items()
         if _is_relevant(sampling, request)
         if not _is_recurring(request, name) or times.get(name) == _find_series_time(state, request, name)
     }

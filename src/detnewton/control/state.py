@@ -269,8 +269,6 @@ class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     """The `FileSet.snapshot_key` for which `sampling` was stated, and the last round on those files, or else 0."""
     sampling_condition: str = ""
     """`compute_condition_key` of the request that stated `sampling`. Release 0.5.0 omits it."""
-    is_sampled_by_condition: bool = False
-    """That `where` treats clicks and non-clicks differently, so the rate is not that of the files."""
     interrupted_columns: tuple[tuple[str | None, ...], ...] | None = None
     """None if a model was published with the weight and offset of `sampling`. Otherwise those may be a mistake,
     and these count instead: the `Sampling.columns` of each interrupted attempt that was not cancelled."""
@@ -282,7 +280,7 @@ class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
 
     def get_sampling_fields(self) -> dict[str, Any]:
         """Return the fields that describe the sampling, without those that identify the files."""
-        names = "sampling", "sampling_condition", "is_sampled_by_condition", "interrupted_columns"
+        names = "sampling", "sampling_condition", "interrupted_columns"
         return {name: getattr(self, name) for name in names}
 
 

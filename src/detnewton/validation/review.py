@@ -122,12 +122,17 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
     def update_content(self, content_keys: list[str], newest_content: str) -> "Review":
         """A snapshot keeps its key in the model in service, unless workers state other files under the newest name.
 
-        A shard that only one of the two retrains knows is no such change.
+        A correction for the same logical time keeps it, and so does a retrain that knows further shards.
         """
         served = self.baseline.served
         served_keys = {get_snapshot_key(key): key for key in served.keys}
         keys = [served_keys.get(key, key) for key in map(get_snapshot_key, self.keys)]
-        if keys[:1] == served.keys[:1] and has_changed_shard(served.newest_content, newest_content):
+        is_correction = self._match_names().get(0, False)
+        if (
+            keys[:1] == served.keys[:1]
+            and not is_correction
+            and has_changed_shard(served.newest_content, newest_content)
+        ):
             keys[0] = content_keys[0]
         return replace(self, keys=keys, content_keys=content_keys, newest_content=newest_content)
 

@@ -219,7 +219,8 @@ class _FrameParser:
             if raw_bytes[0] == _TEXT_FRAME or (is_message and self._chunks):
                 self._chunks.append(frame)
                 raw_chunks, (header, *payloads) = zip(*self._chunks, strict=True)
-                if payloads and raw_bytes[0] == _TEXT_FRAME:  # The sender has cancelled the message.
+                if payloads and raw_bytes[0] == _TEXT_FRAME:
+                    assert payload == b"cancelled", f"a long message has the text frame {payload!r}"
                     self._chunks = []
                     yield b"".join(raw_chunks), []
                     continue

@@ -112,6 +112,20 @@ def test_follow_up_with_a_returned_shard_has_the_served_rows(site):
     assert status.served_evaluation.is_in_sample
 
 
+def test_correction_replaces_the_accepted_click_rate_of_its_first_version(site):
+    def keep_clicks(share):
+        def change_columns(columns):
+            columns["label"][np.arange(len(columns["label"])) % 100 >= share] = 0
+
+        return change_columns
+
+    with site.run_cluster(has_root=False) as client:
+        for hour, share in (1, 100), (2, 70), (2, 100):
+            publish_snapshot(client, site.write_snapshot(f"hour-{hour}", hour, keep_clicks(share)))
+        retrain_id = client.submit_retrain(site.write_snapshot("hour-3", 3, keep_clicks(47)), minimum_coverage=1)
+        assert client.wait_for_retrain(retrain_id, timeout_seconds=120).state == "rejected"
+
+
 @pytest.mark.parametrize("has_times", [True, False])
 def test_new_rows_under_a_constant_name_are_out_of_sample(site, has_times):
     times = [{"logical_time": START_TIME + 3600 * hour} if has_times else {} for hour in range(3)]
