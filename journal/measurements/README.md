@@ -6,6 +6,7 @@
 - [Release 0.5.0 on 864 workers, and under power losses](full-size-0.5.md)
 - [Installations and upgrades of release 0.5.0](release-check-0.5.md)
 - [The cost of the bug fixes after release 0.5.0](cost-of-fixes-after-0.5.0.md)
+- [The reproductions of hangs and memory excesses, after their fixes](hangs-and-memory-recheck.md)
 - [Where the time of a retrain goes](where-the-time-goes.md)
 - [Which of the optimizer's rules save rounds](optimizer-ablation.md)
 - [`train` against its roofline](train-roofline.md)

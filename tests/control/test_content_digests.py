@@ -63,3 +63,20 @@ def test_repetition_that_awaits_the_workers_listings_ends_an_earlier_request():
     assert [retrain.id for retrain in world.state.list_unfinished()] == [retrain_id]
     world.apply(RecordContent(retrain_id, world.get_attempt(retrain_id).number, content, world.state.revision))
     assert world.get_attempt(retrain_id).state is RetrainState.PUBLISHED
+
+
+@expect_known_issue("the earlier request ends before the workers' listings show a correction")
+def test_earlier_request_runs_if_a_repetition_fails_on_corrected_files():
+    world = World(hours=(1,))
+    retrain_id, content = world.submit("hour-1"), compute_content_digest([NEWEST])
+    world.apply(RecordContent(retrain_id, world.get_attempt(retrain_id).number, content, 0))
+    assert world.finish()
+    earlier_id = world.submit("hour-1", exclude=("dropped",))
+    assert world.submit("hour-1") == retrain_id
+    content = compute_content_digest([NEWEST | {"a": [("a/0", "5")]}])
+    world.apply(RecordContent(retrain_id, world.get_attempt(retrain_id).number, content, world.state.revision))
+    while running := world.state.list_running():
+        assert world.finish(RetrainState.FAILED if running[0].id == retrain_id else RetrainState.PUBLISHED)
+    assert world.get_attempt(retrain_id).state is RetrainState.FAILED
+    attempt = world.get_attempt(earlier_id)
+    check_expectation(attempt.state is RetrainState.PUBLISHED, attempt.reason)

@@ -6,9 +6,11 @@ from msgspec.structs import replace
 
 from detnewton.control import commands
 from detnewton.control.errors import ApiError
-from detnewton.control.snapshots import find_rate_conflicts
+from detnewton.control.schedule import find_due_retrain
+from detnewton.control.snapshots import find_rate_conflicts, select_backtest_rate
+from detnewton.errors import InputError
 from testing.known_issues import check_expectation, expect_known_issue
-from tests.control.schedule_world import ScheduleWorld
+from tests.control.schedule_world import ScheduleWorld, compute_unix_time
 from tests.control.world import ROUND, World
 
 
@@ -46,3 +48,52 @@ def test_window_ignores_the_rate_of_a_model_that_samples_through_another_column(
     assert world.finish()
     conflicts = find_rate_conflicts(world.state, world.build_request("hour-3"), {"hour-2": 2})
     check_expectation(not conflicts, conflicts)
+
+
+@expect_known_issue("the state equals that after a mistaken weight was cancelled")
+def test_window_skips_an_hour_whose_request_with_a_correcting_weight_was_cancelled():
+    world = World(hours=range(4))
+    retrain_id = world.submit("hour-2", weight="w")
+    world.apply(commands.CommitRound(retrain_id, world.get_attempt(retrain_id).number, ROUND))
+    assert world.cancel()
+    conflicts = find_rate_conflicts(world.state, world.build_request("hour-3"), {"hour-2": 2})
+    check_expectation("hour-2" in conflicts, conflicts)
+
+
+@expect_known_issue("a condition that does not name the label may be harmless, and its rate that of the files")
+def test_backtest_ignores_the_rate_of_a_deleted_model_that_sampled_through_another_column():
+    world = World(hours=range(4))
+    assert world.submit("hour-1", model="m", negative_sampling_rate=0.5, where="clicks > 0 OR bucket = 0")
+    assert world.finish()
+    world.apply(commands.DeleteModel("m", revision=world.state.revision))
+    assert world.submit("hour-3", model="m") and world.finish()
+    try:
+        rate = select_backtest_rate(world.state, world.build_request("hour-1", "m", publish=False), None)
+    except InputError as error:
+        assert "may be any of" in str(error)
+        rate = None
+    check_expectation(rate == 1, rate)
+
+
+@expect_known_issue("the watermark stays at the withdrawn name until an operator resets it")
+def test_schedule_continues_below_a_withdrawn_name():
+    world = World(hours=(1, 30))
+    for name in "hour-1", "hour-30":
+        assert world.submit(name) and world.finish()
+    assert world.republish(0) and world.set_schedule(True)
+    world.file_versions = {"hour-1": 0, "hour-2": 0}
+    world.run_schedule(advances=True)
+    names = [retrain.request.snapshot.name for retrain in world.state.list_unfinished()]
+    check_expectation(names == ["hour-2"], names)
+
+
+@expect_known_issue("the due time stays recorded as fired")
+def test_due_time_of_a_recurring_name_fires_again_after_its_early_retrain_was_superseded():
+    world = ScheduleWorld()
+    world.is_clock_confirmed = True
+    world.publish_due_time(1)
+    early_id = world.fire_due_time(4, writes_files=False)
+    assert [world.publish_due_time(hour) for hour in (2, 3)] == ["hour-02", "hour-03"]
+    world.now = compute_unix_time(4)
+    due = find_due_retrain(world.state, world.config, "default", None, world.now)
+    check_expectation(due or not world.is_finished(early_id), world.get_attempt(early_id).reason)

@@ -20,7 +20,7 @@ from detnewton.nodes.coordinator.inputs.discovery import find_newest_snapshot
 from detnewton.nodes.coordinator.inputs.window import list_window
 from testing.commands import run_command
 from testing.known_issues import check_expectation, expect_known_issue
-from testing.tables import create_rows, train_model
+from testing.tables import create_iceberg_table, create_rows, train_model
 from tests.readers.csv_files import write_rows
 
 
@@ -206,3 +206,23 @@ def test_evaluate_accepts_a_column_that_leaves_the_files(tmp_path):
     pq.write_table(create_rows(0, 2).drop_columns("y"), tmp_path / "hour/b.parquet")
     result = run_command("evaluate", "model.json", "hour", cwd=tmp_path)
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize(
+    "data_path",
+    ["ads/clicks/data", pytest.param("rows", marks=expect_known_issue("only the table's location is searched"))],
+)
+def test_marker_is_found_beside_the_data_files_of_an_iceberg_table(tmp_path, data_path):
+    table = create_iceberg_table(tmp_path)
+    table.transaction().set_properties({"write.data.path": (tmp_path / data_path).as_uri()}).commit_transaction()
+    table.append(create_rows(9, 0))
+    (tmp_path / data_path / "hour=9/_SUCCESS").touch()
+    newest = find_newest_snapshot(DataLocation(table.metadata_location), "_SUCCESS", "hour=%N", None)
+    check_expectation(newest and newest[0] == "hour=9", newest)
+
+
+@expect_known_issue("a writer that stages no file equals one that has committed its job")
+def test_job_commit_does_not_complete_the_first_part_of_a_streaming_writer(tmp_path):
+    write_rows(tmp_path, "hour=1/part-00000.csv")
+    newest = find_newest_snapshot(DataLocation(str(tmp_path), completion="job-commit"), "_SUCCESS", "hour=%N", None)
+    check_expectation(newest is None, newest)

@@ -1,6 +1,7 @@
 """Open bugs of scoring and of the identity of categories."""
 
 from contextlib import suppress
+from decimal import Decimal
 
 import numpy as np
 import pandas as pd
@@ -117,3 +118,12 @@ def test_boolean_ids_of_one_small_file_equal_the_integers_of_the_others(tmp_path
     model = train_model(tmp_path, ids=("ad",))
     assert model.row_count == 1570
     assert len(model.get_id_arrays()["ad"][0]) == 2
+
+
+@expect_known_issue("text is matched by its digits")
+def test_decimal_id_of_another_scale_scores_as_text_as_in_training(tmp_path):
+    columns = {"x": np.arange(200) % 7, "bid": [Decimal("0.5"), Decimal("1.5")] * 100, "label": [0, 1] * 100}
+    pq.write_table(pa.table(columns), tmp_path / "rows.parquet")
+    model = train_model(tmp_path / "rows.parquet", ids=("bid",), id_l2=1e-3)
+    margins = [model.compute_margins({"x": 0, "bid": cell}).item() for cell in (Decimal("0.5"), "0.50")]
+    check_expectation(margins[0] == margins[1], margins)

@@ -4,7 +4,7 @@
 - [The audit rejected lasso records of release 0.2.0](audit-rejects-lasso-of-previous-release.md)
 - [The audit reported a violation of P2 on a replica whose disk had just been replaced](audit-reports-loss-on-replaced-disk.md)
 - [The audit ignored the index of republished versions](audit-skips-republication-index.md)
-- [A backup took the disk of an abandoned restore by release 0.5.0 as current](backup-accepts-disk-of-abandoned-restore.md)
+- [A backup took the disk of an abandoned restore by release 0.5.0 as current (partly open)](backup-accepts-disk-of-abandoned-restore.md)
 - [After a crash, a backup of every disk omitted a confirmed revert](backup-after-crash-omits-confirmed-revert.md)
 - [The backup after an upgrade lacked the last rejection](backup-after-upgrade-lacks-rejection.md)
 - [A backup inside the state directory hid the replicas](backup-copies-earlier-backup.md)
@@ -18,7 +18,7 @@
 - [A backup takes the last failure from a stopped replica](backup-prefers-stopped-replica.md)
 - [A backup that waited for a commit dropped the versions behind a damaged entry](backup-reloads-truncated-state.md)
 - [A backup without the list of replicas gave no notice](backup-without-replica-list-skips-staleness-check.md)
-- [One corrupt document stopped a single replica](corrupt-document-stops-single-replica.md)
+- [One corrupt document stopped a single replica (partly open)](corrupt-document-stops-single-replica.md)
 - [One corrupt record blocked the rebuild of every model](corrupt-record-blocks-rebuild.md)
 - [A running replica never repaired its `state` file](corrupt-state-is-never-repaired.md)
 - [One damaged entry on the last disk blocked the rebuild of every model](damaged-entry-blocks-rebuild.md)

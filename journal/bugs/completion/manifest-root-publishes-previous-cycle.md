@@ -11,7 +11,11 @@
 **Failed attempt.** Windows first compared only the marker, so they took the previous day's manifest under a new one.
 
 **Still open.** A manifest in which only some shards are new passes. A hash cannot show that a file was not rewritten: an empty part has the same one every day.
+On real processes, today's `hour-05` was published with one of yesterday's shards.
+
+**Not tried.** Comparing each file's hash with that of the previous cycle, except for files without rows.
 
 **Tests.** `test_recurring_name_waits_for_a_new_manifest_and_marker` and the test after it, in `tests/nodes/coordinator/test_private_disk_history.py`.
+`test_recurring_name_waits_for_each_shard_of_a_manifest` there is an expected failure.
 
 **Cost.** The root's marker must be rewritten in every cycle, as with files in the root. No request is added.

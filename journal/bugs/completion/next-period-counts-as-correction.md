@@ -20,6 +20,6 @@ modification times and requests. The manual promises a new attempt in the first 
 0 of 12 times were published, instead of 12.
 
 **Tests.** Those from `test_unfinished_retrain_leaves_the_next_periods_files_to_their_time` on, in `tests/nodes/coordinator/test_recurring_files.py`, where
-`test_unfinished_retrain_does_not_publish_an_early_rewrite` is an expected failure. Without a root, `tests/nodes/coordinator/test_private_disk_cycles.py`.
+`test_unfinished_retrain_does_not_publish_an_early_rewrite` and `test_window_of_a_whole_cycle_skips_an_early_rewrite` are expected failures. Without a root, `tests/nodes/coordinator/test_private_disk_cycles.py`.
 
 **Cost.** A window skips a real correction that is written a whole cycle late. No further read. One more optional field in each registration, which release 0.5.0 ignores.

@@ -7,6 +7,7 @@
 - [A concurrent commit aborted `replica apply`](concurrent-commit-aborts-replica-apply.md)
 - [Hundreds of simultaneous listings starved the leader](concurrent-listings-starve-the-leader.md)
 - [An unconfirmed copy of etcd's database kept an intact cluster unavailable](copied-database-blocks-restart.md)
+- [One corrupt etcd database beside an evicted or lagging replica stops all reads (open)](corrupt-database-beside-evicted-replica.md)
 - [A database on which etcd hangs kept every replica at 503](corrupt-database-hangs-start-and-blocks-all.md)
 - [A corrupt database on a nearly full disk kept every replica at 503](corrupt-database-on-small-disk-blocks-all.md)
 - [A corrupt outcome file stayed corrupt if an entry was corrupt too](corrupt-entry-prevents-repair-of-outcome-file.md)

@@ -1,16 +1,20 @@
 # Bugs: requests, the queue and the schedule
 
 - [An abandoned submission replaced a later hour](abandoned-submission-replaces-later-model.md)
+- [A superseded request's mistyped weight made later windows skip healthy hours](absent-superseded-column-discards-window.md)
+- [A stale leader published a withdrawn snapshot if all workers abstained (partly open)](abstaining-workers-let-stale-leader-publish.md)
 - [An abstention cleared another worker's objection to a marker](abstention-clears-marker-objection.md)
 - [A submission was judged against the model before a revert](admission-reads-stale-head.md)
 - [A due hour replaces the later hour that a request has published](ahead-hour-is-replaced.md)
 - [The audit checks nothing after a repeated round](audit-stops-at-repeated-round.md)
 - [A backtest ignored the rate of a sampled hour that had a harmless `where`](backtest-drops-rate-of-filtered-hour.md)
+- [A backtest ignored the sampling rates of a deleted model of the same name](backtest-ignores-deleted-model.md)
 - [A cluster's backtest applied one sampling rate to every hour](backtest-ignores-recorded-sampling-rates.md)
 - [A backtest applied a rate that the model had stated for a `where`](backtest-takes-rate-of-own-condition.md)
 - [Cancelling the retrain of faulty files also cancelled their correction](cancellation-ends-later-correction.md)
 - [One cancellation stopped a schedule with a constant pattern](cancellation-stops-schedule-with-constant-name.md)
 - [A cancellation without a revision was acknowledged and forgotten](cancellation-without-revision-is-forgotten.md)
+- [The weight or offset of a cancelled request made later windows skip healthy hours](cancelled-column-discards-window.md)
 - [A cancelled request's wrong time blocked all later hours](cancelled-logical-time-blocks-later-hours.md)
 - [A retrain was published after its cancellation was confirmed](cancelled-repeated-window-is-published.md)
 - [Cancelling the resubmission of a rejected snapshot cleared its alarm](cancelled-resubmission-hides-rejection.md)
@@ -80,11 +84,13 @@
 - [A request for hour-00 is refused as older than hour-23](newer-wrapped-name-is-refused.md)
 - [The next due time replaces a promoted model with an older hour](next-due-time-replaces-promotion.md)
 - [Eight workers with stale mounts outvoted any larger pool](objectors-outvote-grown-pool.md)
+- [Fifteen workers with stale mounts outvoted any larger pool](objectors-outvote-larger-pool.md)
 - [An obsolete outcome hid that of an automatic follow-up](obsolete-outcome-hides-follow-up.md)
 - [A correction of a window's older hour during the rounds was missed (partly open)](older-correction-is-missed.md)
 - [A request for yesterday's snapshot makes the schedule skip fresh hours](older-request-stalls-schedule.md)
 - [A request for an older hour failed the scheduled hour that waited](older-request-supersedes-scheduled-hour.md)
-- [Rewrites of an older hour starved a long retrain](older-rewrites-starve-retrain.md)
+- [Rewrites of an older hour starved a long retrain (open on workers' disks)](older-rewrites-starve-retrain.md)
+- [A statement with another `where` and other columns refused a healthy backtest](other-columns-refuse-backtest.md)
 - [A healthy hour that was rejected during a worker's outage could not be trained again](outage-rejects-healthy-hour-for-good.md)
 - [An outage of the data root repeats a cancelled retrain of a constant name](outage-repeats-cancelled-constant-name.md)
 - [An overridden partial model gets no follow-up after a rejected repetition](overridden-partial-model-gets-no-follow-up.md)
@@ -118,6 +124,7 @@
 - [Repeating a retrain ignored a file that was replaced with its size and time](repeated-retrain-ignores-replaced-file.md)
 - [A request that followed a cancellation failed as cancelled](repetition-after-cancellation-fails.md)
 - [Without a root, repeating a request after its override got 409](repetition-after-override-is-refused.md)
+- [Without a root, a repetition did not end an earlier request](repetition-on-workers-disks-ends-no-request.md)
 - [A repeated request made a concurrent revert fail](repetition-refuses-concurrent-revert.md)
 - [A repetition after a chmod replaced a complete model by a partial one](repetition-replaces-complete-model-with-partial.md)
 - [A repeated request replaces its own complete model with a partial one](repetition-replaces-complete-shortened-window.md)
@@ -161,6 +168,7 @@
 - [Deleting a model's name a second time releases its first label](second-deletion-releases-label.md)
 - [A skipped snapshot below a rejected name delayed the next hour by an interval](skipped-snapshot-uses-up-due-time.md)
 - [A repeated request's slow listing undid a correction that had deleted a file](slow-listing-undoes-correction.md)
+- [Workers of release 0.5.0 misread a quoted time if only a smaller file stored times](smaller-file-of-times-misleads-old-workers.md)
 - [A deleted schedule still ordered names by its cycle](stale-cycle-reorders-counters.md)
 - [A healthy leader handed over to a stale follower, which published a withdrawn snapshot](stale-follower-publishes-withdrawn-snapshot.md)
 - [A leader whose mount was stale published a snapshot whose marker had been deleted](stale-majority-publishes-withdrawn-snapshot.md)
@@ -169,7 +177,8 @@
 - [The weight of a superseded request did not keep its sampled hour out of a window](superseded-weight-is-forgotten.md)
 - [During a suspension, a model without the site replaces the same snapshot's complete model](suspension-replaces-complete-model.md)
 - [During a suspension, the same request replaces a partial model by one without the site](suspension-replaces-partial-model.md)
-- [A largest file with times as text lets workers of release 0.5.0 select other rows (open)](text-file-hides-time-column.md)
+- [A sweep reused a candidate that had a reserved label as a feature](sweep-reuses-candidate-with-reserved-label.md)
+- [A largest file with times as text lets workers of release 0.5.0 select other rows](text-file-hides-time-column.md)
 - [The window of `train` stopped at some date directories](train-window-stops-at-date-directories.md)
 - [After the upgrade, the next time of `latest` was published with files of the previous time](upgrade-accepts-files-of-previous-time.md)
 - [The version list of a recreated model depended on `limit`](version-list-depends-on-limit.md)

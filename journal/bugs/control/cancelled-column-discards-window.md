@@ -14,3 +14,9 @@ They accumulate until a publication, so a superseded weight also counts after a 
 **Tests.** `test_cancelled_request_with_a_column_skips_no_snapshot` and `test_superseded_weight_counts_after_a_cancelled_or_rejected_request` in `tests/control/test_sampling_rates.py`.
 
 **Cost.** One optional field replaces another in a snapshot's record.
+A valid weight of a cancelled request is forgotten too. A model that wrote none of the code cancelled the request for a sampled hour with a correcting weight. The next
+unweighted window included that hour, and had a calibration of 1.128, against 1.002 before this fix.
+
+**Why both cannot hold.** A request that names an existing column by mistake, and one that names a correcting weight, leave the same state once they are cancelled. A rule on that state
+skips the hour in both cases or in neither. Comparing the column's values between the labels was not tried.
+`test_window_skips_an_hour_whose_request_with_a_correcting_weight_was_cancelled` in `tests/control/test_known_issues.py` is an expected failure.

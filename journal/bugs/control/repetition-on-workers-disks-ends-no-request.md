@@ -13,3 +13,6 @@
 **Test.** `test_repetition_that_awaits_the_workers_listings_ends_an_earlier_request` in `tests/control/test_content_digests.py`.
 
 **Cost.** The earlier request also ends if the listings then show a correction. If the repetition fails on those files, neither is published until the earlier one is submitted again. Both report that, whereas the mistaken model had stayed silently.
+`test_earlier_request_runs_if_a_repetition_fails_on_corrected_files`, in the same file, is an expected failure.
+
+**Not tried.** Holding the earlier request back until the listings arrive, instead of ending it.

@@ -1,4 +1,4 @@
-# A largest file with times as text lets workers of release 0.5.0 select other rows (open)
+# A largest file with times as text lets workers of release 0.5.0 select other rows
 
 **Found by** a model that wrote none of the code, testing [the check of quoted times](quoted-time-selects-other-rows-on-old-workers.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** The leader reads the column's type only from the largest file of the newest snapshot.
 
-**Fix.** None was tried.
+**Fix.** The leader now [reads every file's schema](smaller-file-of-times-misleads-old-workers.md).
 
-**Test.** `test_quoted_time_is_a_conflict_if_only_a_smaller_file_stores_times` in `tests/nodes/coordinator/test_mixed_release_requests.py` is an expected failure.
+**Test.** `test_quoted_time_is_a_conflict_if_any_file_may_store_times` in `tests/nodes/coordinator/test_mixed_release_requests.py`.

@@ -2,10 +2,12 @@
 
 - [Absent files of a manifest left the denominator](absent-manifest-files-leave-denominator.md)
 - [Without a root, an absent shard counted as a correction](absent-shard-counts-as-correction.md)
+- [A file that was added on a worker's disk during the rounds kept the old encoding](added-file-keeps-old-encoding.md)
 - [One bad sector excluded a whole worker](bad-sector-in-unused-column-excludes-worker.md)
 - [A candidate blocked the next cycle of a recurring name](candidate-blocks-next-cycle.md)
 - [Rows counted twice after a compaction during a retrain](compaction-counts-rows-twice.md)
 - [A copy with the root's times was taken for the root](copy-with-preserved-times.md)
+- [A correction was missed while the final listing waited for another worker](correction-during-final-listing-is-missed.md)
 - [Without a root, the correction of a partial model was refused](correction-of-partial-model-is-refused.md)
 - [A window skipped a dated snapshot that had a declared time](declared-time-drops-window-snapshot.md)
 - [Decoded bytes were not compared if the task had no block list](decoded-bytes-are-not-compared-without-blocks.md)

@@ -24,6 +24,7 @@ A file that appears before the publication restarts the retrain, and a repeated 
 
 **Tests.** `test_snapshot_with_a_running_job_waits_for_its_marker` and `test_first_snapshot_waits_for_the_file_count_that_its_names_state`
 in `tests/nodes/coordinator/test_listing_completeness.py`. `test_train_refuses_a_snapshot_that_has_only_its_first_part` in `tests/datasets/test_known_issues.py` is an expected failure.
+So is `test_job_commit_does_not_complete_the_first_part_of_a_streaming_writer` there: under `job-commit`, a writer that stages nothing leaves the same files as a committed job.
 
 **Cost.** One more listing of each directory of an unmarked snapshot, and of `train`'s input. Not measured. A cluster needs a
 `_SUCCESS` file to train on a deliberate sample of files whose names state a count.

@@ -6,6 +6,7 @@
 - [A deleted model was shown as never trained](deleted-model-shown-as-never-trained.md)
 - [`status` showed no problem while a replica's certificate had expired](expired-certificate-shows-no-problem.md)
 - [An expired retrain was shown with a duration of 0 ms](expired-retrain-shown-with-zero-duration.md)
+- [A failure's alert stayed after the advised resubmission](failure-outlasts-its-resubmission.md)
 - [A file name forged a suggested command in `status`](file-name-forges-suggested-command-in-status.md)
 - [An automatic follow-up hides the failure of a request with another weight column](follow-up-hides-failure-with-other-weight.md)
 - [An automatic follow-up hid the rejection of a newer hour](follow-up-hides-newer-rejection.md)

@@ -34,6 +34,7 @@
 - [Delta's column mapping mode `name` was matched by field id](delta-mode-name-is-matched-by-field-id.md)
 - [A Delta table with a Spark ML vector column could not be opened](delta-table-with-spark-vectors-is-refused.md)
 - [One Delta timestamp partition was several segments and categories](delta-timestamp-key-is-split-by-spelling.md)
+- [One denied `.crc` request ended the comparisons in its directory](denied-checksum-lookup-ends-comparisons.md)
 - [One denied request made a table's root invalid input](denied-request-hides-a-table.md)
 - [A partition directory with a leading underscore was skipped](directory-with-leading-underscore-is-skipped.md)
 - [Two CSV columns of letters compared F equal to N](distinct-letters-compare-equal.md)
@@ -60,6 +61,7 @@
 - [Hive's replaced `base_N` directories were trained on](hive-acid-directories-double-rows.md)
 - [`where` compared the key of Iceberg's `hour` transform as text](iceberg-hour-key-is-compared-as-text.md)
 - [An Iceberg key mixed the values of two transforms](iceberg-key-mixes-two-transforms.md)
+- [The checksum of an Iceberg deletion vector was ignored](iceberg-vector-checksum-is-ignored.md)
 - [An Iceberg window took the wrong days of an unpadded text key](iceberg-window-skips-unpadded-dates.md)
 - [`where` read the INT96 timestamp 9999-12-31 as 1816](int96-timestamp-overflows-in-where.md)
 - [Large integers were judged by another column's range](integer-check-uses-another-columns-range.md)
@@ -82,12 +84,15 @@
 - [Minutes after a hyphen were read as a UTC offset](minutes-are-read-as-offset.md)
 - [Labels 0 and -1 passed in different splits](mixed-negative-labels-pass-across-row-groups.md)
 - [An excluded list column of nulls made every file read every other](null-list-column-reads-every-sibling-file.md)
+- [Equality deletes that applied to no file blocked their partition](outdated-equality-deletes-block-partition.md)
 - [Many small, wide Parquet files exceeded the memory limit (partly open)](packed-parquet-files-exceed-memory-limit.md)
 - [Snapshots at 12:00 and 18:00 were refused as ids](padded-hours-are-refused-as-ids.md)
 - [A marker in a table's directory `hour=9` was not found](partition-marker-is-not-found-below-hour-10.md)
 - [A partition with only `_quarantine` was refused](partition-with-only-quarantine-is-refused.md)
 - [A pattern did not match a table's added column if `where` used it](pattern-misses-added-column-of-where.md)
 - [`where` compared a promoted float in float32](promoted-float-is-compared-in-float32.md)
+- [A Puffin file was decoded once for each of its deletion vectors](puffin-file-is-decoded-for-each-vector.md)
+- [One flipped bit in a Puffin footer brings deleted rows back (open)](puffin-footer-bit-restores-deleted-rows.md)
 - [`train` refused a rare identifier as the float32 form of a frequent one](rare-float64-id-is-refused-as-float32.md)
 - [A renamed Iceberg partition column was null in files that do not store it](renamed-partition-column-is-null.md)
 - [After an Iceberg partition field was renamed, no partition could be trained](renamed-partition-field-blocks-table.md)
@@ -114,6 +119,7 @@
 - [`train` did not exit while GCS answered 503](train-hangs-in-gcs-outage.md)
 - [An Arrow stream that was cut between batches was accepted](truncated-arrow-stream-loses-rows.md)
 - [A CSV part that was truncated to nothing left the denominator](truncated-csv-part-is-skipped.md)
+- [The escapes of TSV files stayed in categories and ids](tsv-escapes-stay-in-categories.md)
 - [Remote Arrow batches, Parquet pages and lists with nulls exceeded the memory limit (open for remote files)](unmeasured-batches-exceed-memory-limit.md)
 - [Impala's replaced `base_N` directories were trained on](unpadded-acid-directories-double-rows.md)
 - [An unpadded clock time selected every row](unpadded-clock-literal-selects-all-rows.md)

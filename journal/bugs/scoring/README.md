@@ -6,6 +6,7 @@
 - [Concurrent saves left a model without its coefficient file](concurrent-saves-remove-coefficient-file.md)
 - [One category with a control byte made the padding of all categories count](control-byte-makes-padding-count.md)
 - [A cross scored the cell 1 of a boolean column as unseen](cross-ignores-type-of-feature.md)
+- [Integer ids that a CSV writer spelled as floats scored as unseen (open in training)](csv-float-spelling-of-id-is-unseen.md)
 - [`NA` among the integer ids of a CSV file is an id (open)](csv-na-is-an-id.md)
 - [A connection that was cut inside the headers ended `follow_models`](cut-in-headers-ends-follower.md)
 - [A damaged cache file was served as the confirmed model](damaged-cache-file-is-confirmed.md)
@@ -39,6 +40,7 @@
 - [A fork while another thread built the id index hung the child](fork-during-first-score-hangs-child.md)
 - [A hard link made `predict` fail](hard-link-during-predict-fails-it.md)
 - [An id model's start during an outage took up to 15 s instead of 4](id-model-start-waits-for-frozen-replicas.md)
+- [Id models of release 0.5.0 confuse or miss binary ids, UUIDs, crossed booleans and lists in CSV text (open)](id-models-of-0-5-lack-column-types.md)
 - [`Model` scored a member of an `(int, Enum)` class as unseen](integer-enumeration-scores-as-unseen.md)
 - [The 95% interval of `evaluate --baseline` covered 67% if the models differed in a rare feature](interval-is-too-narrow-for-rare-feature.md)
 - [The interval of `evaluate --baseline` had no width in a segment without a differing row](interval-without-differing-row-has-no-width.md)
@@ -48,6 +50,7 @@
 - [`Model` scored the masked elements of a vector](masked-vector-element-is-scored.md)
 - [`Model` read `1.520` as a fraction in a column of decimal commas](model-reads-thousands-separator-as-decimal.md)
 - [`Model` scored a null in a dictionary column as another value](model-scores-null-in-dictionary-column-as-another-value.md)
+- [A named tuple was scored by index](named-tuple-is-scored-by-index.md)
 - [A file without any id changed the text ids of the other files](null-column-changes-text-ids.md)
 - [One row was refused if its vector was `pd.NA` or an Arrow scalar](null-vector-of-one-row-is-refused.md)
 - [An older hour's type changed the newest hour's text ids](older-hour-changes-text-ids.md)
@@ -74,7 +77,7 @@
 - [One row was refused if an id field was an element of a vector](row-with-vector-element-id-is-refused.md)
 - [`evaluate --by` split a flag's categories by the files' column types](segments-split-by-column-type.md)
 - [`served_evaluation` differed from `evaluate` if some files lacked a column](served-evaluation-fills-absent-column-with-mean.md)
-- [`served_evaluation` ignores a column that only unsampled files have (open)](served-evaluation-misses-unsampled-column.md)
+- [`served_evaluation` ignored a column that only unsampled files have (open for a slow worker without a root)](served-evaluation-misses-unsampled-column.md)
 - [A single vector of missing elements counts as several rows](single-row-of-missing-elements-counts-as-rows.md)
 - [`Model` refuses a single row whose vector has decimals or booleans](single-row-with-decimal-vector-is-refused.md)
 - [A no-break space in a numeric category ended the skops export](skops-export-crashes-on-no-break-space.md)
@@ -88,7 +91,7 @@
 - [A file outside the sampled schemas had other ids for the same values](unsampled-file-has-other-ids.md)
 - [Models of release 0.4.0 or earlier confuse or miss float categories](untyped-models-miss-float-categories.md)
 - [UUID ids scored as unseen when they arrived as text](uuid-id-scores-as-unseen.md)
-- [An id model scores a decimal column as unseen once its scale has been widened (open)](widened-decimal-hides-trained-ids.md)
+- [An id model scored a decimal column as unseen once its scale had been widened (open in the gate)](widened-decimal-hides-trained-ids.md)
 - [A window had two ids for one value if its snapshots differed in the column's type](window-has-two-ids-for-one-value.md)
 - [`revert_model` returned an id model that could not score](written-id-model-cannot-score.md)
 - [The texts `1.000` and `1` are one category (open)](zero-decimals-merge-categories.md)

@@ -30,3 +30,5 @@ they score those ids as unseen, as they did before: a log-loss was 0.654 instead
 An attempt scored every shared field from the files' cells, like an omitted one. It gave 0.450 instead of 0.660 after a widening. But each retrain of a window of 3 then read the whole window,
 952 kB instead of 310 kB, also without a widening, so it was removed. Limiting it to a change of the scale needs a model that stores its scale, which no earlier one does.
 The case `shared` of `test_decimal_ids_of_another_scale_are_scored_as_in_training` in `tests/validation/test_served_evaluation.py` is an expected failure.
+
+For text, `test_decimal_id_of_another_scale_scores_as_text_as_in_training` in `tests/model/test_known_issues.py` is an expected failure.

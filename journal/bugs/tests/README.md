@@ -4,6 +4,7 @@
 - [Tests that changed with the fixes](changed-tests.md)
 - [The fault checker counted a renewal's supplements as senders of Hessians](checker-counts-supplements-in-renewal.md)
 - [A failed fault run discarded its recorded traffic](fault-suite-discards-traffic.md)
+- [A worker that did not reconnect, a slow restart and a TLS error (not reproduced)](unexplained-events-under-load.md)
 - [Tests that were weakened after they failed](weakened-tests.md)
 - [Fault tests that changed in release 0.5.0](changed-tests-0-5.md)
 - [The old queue's tests, ported to the state machine](control-test-successors.md)

@@ -6,10 +6,12 @@
 - [A local backtest never ended if an hour had no data file](backtest-hangs-on-empty-hour.md)
 - [A cluster's backtest ignored the configured pattern](backtest-ignores-configured-pattern.md)
 - [An unchecked offset became the only accepted range](bad-offset-after-upgrade-blocks-healthy-hours.md)
+- [A column with many categories hid new rows from `is_in_sample`](categories-hide-new-rows.md)
 - [Closing a site delayed every window](closed-site-delays-windows.md)
 - [A cluster's sweep with a window reported changed data](cluster-sweep-reports-changed-data.md)
 - [A column times 10 passed the gate](column-times-ten-passes-gate.md)
 - [A column that varied only beyond float32 may become constant (open)](constant-beyond-float32-passes.md)
+- [Without a root, every hour of `latest` counted as the same rows](constant-name-counts-as-same-rows.md)
 - [Copied rows of click rates were published (partly open)](copied-click-rates-pass.md)
 - [The model's own rows are out of sample after a small correction (open)](corrected-column-counts-as-new-rows.md)
 - [A single CSV file held out other rows with several workers](csv-holdout-depends-on-worker-count.md)
@@ -128,6 +130,7 @@
 - [A revert to a very old version gets healthy hours rejected](revert-to-old-version-loses-baseline.md)
 - [A revert to a renewal kept the baseline of the withdrawn model](revert-to-renewal-keeps-overridden-baseline.md)
 - [Late labels in older hours removed them from an id model's window](rewritten-hours-leave-id-window.md)
+- [An older hour that was rewritten on the workers' disks kept its acceptance](rewritten-shard-keeps-its-acceptance.md)
 - [A repetition that was running during a revert published the reverted hour](running-repetition-undoes-revert.md)
 - [A sale in a first window of two makes the other hour unfit (no fix is possible)](sale-in-first-window-of-two.md)
 - [A second override forgot the original units](second-override-forgets-original-units.md)
@@ -149,6 +152,8 @@
 - [A flag that is stuck at 0 passes (no fix is possible)](stuck-flag-passes.md)
 - [One site's outage after another's got complete hours rejected](successive-site-outages-reject-replicated-hour.md)
 - [The sampling rate of a superseded retrain was forgotten](superseded-retrain-loses-sampling-rate.md)
+- [After a table's compaction, a sweep with an overlapping grid always failed](sweep-fails-after-compaction.md)
+- [Without a root, a sweep missed a correction between its candidates](sweep-without-root-misses-correction.md)
 - [`train --window` hung on an absent shard of an older snapshot](train-window-hangs-on-absent-older-shard.md)
 - [The window of `train` read another advertiser's rows](train-window-reads-another-advertiser.md)
 - [`train --window` skipped marked snapshots whose manifests had another weight](train-window-skips-snapshots-with-manifests.md)

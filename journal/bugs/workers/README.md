@@ -32,6 +32,7 @@
 - [A leader omitted a worker that only its peers reached](leader-omits-worker-that-peers-reach.md)
 - [A leader that lost only large packets to a site did not hand over](leader-with-mtu-black-hole-keeps-its-term.md)
 - [A load exceeded the memory limit after a timeout](load-exceeds-memory-limit-after-timeout.md)
+- [On workers' disks, a lost partition that `where` cannot match delays the retrain (open)](lost-partition-delays-other-model.md)
 - [32 hung files cost all of a worker's copies (partly open)](many-hung-files-disable-healthy-copies.md)
 - [100 concurrent models beyond memory hardly advanced](many-models-beyond-memory-hardly-advance.md)
 - [A standby relay of release 0.5.0 did not defer the new id format](old-standby-relay-blocks-id-retrain.md)
@@ -86,6 +87,7 @@
 - [`train` never ended after its files were compacted](train-waits-forever-after-compaction.md)
 - [An unreadable column of one model blocked the others](unreadable-column-blocks-other-model.md)
 - [Unreadable small files blocked their packed splits](unreadable-small-files-block-their-packs.md)
+- [Workers of an earlier release exceeded their limit by 1.2 GB (not reproduced)](unreproduced-memory-excess.md)
 - [A worker that was uploading was excluded as silent](uploading-worker-is-excluded-as-silent.md)
 - [A warm id retrain exceeded the memory limit](warm-id-retrain-exceeds-memory-limit.md)
 - [One wide model made a small one wait for its whole retrain](wide-model-stops-small-model.md)

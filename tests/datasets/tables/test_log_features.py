@@ -5,6 +5,7 @@ import string
 import struct
 import uuid
 import zlib
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from urllib.parse import unquote
@@ -29,6 +30,7 @@ from detnewton.formats.settings import TrainingSettings
 from detnewton.nodes.coordinator.inputs.table_window import iterate_partitions
 from detnewton.readers.deleted_rows import encode_deleted_rows
 from testing.emulators import run_azure_emulator
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.object_store import BUCKET, HOST, create_client, format_uri
 from testing.tables import (
     append_hours,
@@ -327,6 +329,19 @@ def test_flipped_bit_in_an_iceberg_deletion_vector_is_refused(tmp_path):
         path.write_bytes(intact[:offset] + bytes([intact[offset] ^ 1]) + intact[offset + 1 :])
         with pytest.raises(InputError, match=r"a\.puffin fails its checksum"):
             find_current_files(table.metadata_location)
+
+
+@expect_known_issue("the footer has no checksum, and is not compared with the manifest's entry")
+def test_flipped_bit_in_a_puffin_footer_restores_no_deleted_row(tmp_path):
+    (table := create_iceberg_table(tmp_path)).append(ROWS)
+    write_puffin_file(path := tmp_path / "a.puffin", table)
+    add_delete_file(table, path, DataFileContent.POSITION_DELETES)
+    content = bytearray(path.read_bytes())
+    content[content.rindex(b".parquet") + 1] ^= 1
+    path.write_bytes(content)
+    with suppress(InputError):
+        row_count = train_model(table.metadata_location, exclude=("hour",)).row_count
+        check_expectation(row_count == len(REMAINING_ROWS), row_count)
 
 
 def test_puffin_file_is_read_once_for_all_its_entries(tmp_path, monkeypatch):

@@ -194,3 +194,12 @@ async def test_rewrites_of_an_older_snapshot_in_every_last_round_do_not_starve_t
     await wait_until_async(lambda: term.saved_state.retrains[retrain_id].is_finished)
     assert term.state.retrains[retrain_id].attempt.state is RetrainState.PUBLISHED
     assert corrected_hours == [1, 1]
+
+
+@expect_known_issue("each rewrite of the newest snapshot starts another attempt")
+async def test_rewrites_of_the_newest_snapshot_in_every_last_round_do_not_starve_the_retrain(cluster, monkeypatch):
+    corrected_hours, term = correct_in_last_rounds(cluster, monkeypatch, [2] * 4), cluster.leader.term
+    retrain_id = await submit_snapshot(term, None, "hour-2", gate=False, warm_start=False)
+    await wait_until_async(lambda: term.saved_state.retrains[retrain_id].is_finished)
+    assert term.state.retrains[retrain_id].attempt.state is RetrainState.PUBLISHED
+    check_expectation(len(corrected_hours) < 4, corrected_hours)

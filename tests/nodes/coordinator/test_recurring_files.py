@@ -337,6 +337,21 @@ async def test_window_skips_a_snapshot_that_was_rewritten_in_its_next_period(pip
     assert [int(snapshot.catalog.snapshot[-2:]) for snapshot in listing.snapshots] == expected
 
 
+@expect_known_issue("before the name's next period begins, its files equal a correction")
+async def test_window_of_a_whole_cycle_skips_an_early_rewrite(tmp_path):
+    pipeline = Pipeline(tmp_path, "hour=%H")
+    await start_retrain(pipeline, 6, 7)
+    assert await pipeline.leader.publish_windows()
+    pipeline.leader.now = compute_unix_time(30)
+    for hour in 29, 30:
+        pipeline.write_files(hour, time=compute_unix_time(29.9))
+    pipeline.leader.config = replace(pipeline.leader.config, training=TrainingSettings(window=24))
+    await pipeline.leader.submit_request("hour=05", 29)
+    [listing] = await pipeline.leader.publish_windows()
+    names = [snapshot.catalog.snapshot for snapshot in listing.snapshots]
+    check_expectation(names == ["hour=05"], names)
+
+
 async def test_old_optional_marker_completes_no_half_written_cycle(tmp_path):
     pipeline = Pipeline(tmp_path, "latest", require_marker=False)
     pipeline.write_files(0, indices=())

@@ -16,6 +16,7 @@ from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.inputs.mount_views import MountProbe
 from detnewton.nodes.coordinator.leadership import handover
 from detnewton.nodes.coordinator.leadership.handover import STALE_PROBE_COUNT, Reachability
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.snapshot_files import write_hour
 from testing.waiting import wait_until_async
 from tests.control.world import CONFIG, World
@@ -128,6 +129,12 @@ async def test_unpublished_high_name_does_not_hide_a_stale_mount(tmp_path, monke
 async def test_handover_requires_a_lasting_majority_with_the_snapshot(monkeypatch, views, expected):
     probes = [[None if view is None else {"key": str(view)} for view in probe] for probe in views]
     assert await find_successor(monkeypatch, probes) == expected
+
+
+@expect_known_issue("one peer's view does not show which of the two mounts is stale")
+async def test_stale_leader_hands_over_while_two_of_three_replicas_run(monkeypatch):
+    successor = await find_successor(monkeypatch, [[{"key": "old"}, {"key": "new"}, None]] * PROBE_COUNT)
+    check_expectation(successor == 1, successor)
 
 
 async def test_leader_stays_if_each_replica_differs_for_one_snapshot(monkeypatch):
