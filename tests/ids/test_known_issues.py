@@ -74,3 +74,20 @@ def test_default_id_l2_ignores_a_fractional_factor_of_the_impression_counts(tmp_
         )
         penalties.append(train_model(path, ids=("ad",), weight="weight").ids.l2)
     check_expectation(penalties[1] > penalties[0] / 2, penalties)
+
+
+@pytest.mark.parametrize(
+    "decimal", [".", pytest.param(",", marks=expect_known_issue("a shared field is matched by key"))]
+)
+def test_served_evaluation_scores_the_float_spelling_of_an_integer_id(start_cluster, tmp_path, decimal):
+    rows = pa.table(generate_columns(0, ROW_COUNT))
+    for hour in range(2):
+        (tmp_path / f"data/hour-{hour}").mkdir(parents=True)
+    pq.write_table(rows, tmp_path / "data/hour-0/0.parquet")
+    rows.to_pandas().astype({"ad": float}).to_csv(tmp_path / "data/hour-1/0.csv", index=False, sep=";", decimal=decimal)
+    cluster = start_cluster(tmp_path / "data", "--workers=1", replica_count=1)
+    assert retrain_hour(cluster, 0, ids=["ad"]).state == "published"
+    margins = cluster.client.get_model().compute_margins(rows)
+    expected_loss = np.logaddexp(0, np.where(rows["label"], -margins, margins)).mean()
+    loss = retrain_hour(cluster, 1, ids=["ad"]).served_evaluation.log_loss
+    check_expectation(loss == pytest.approx(expected_loss, rel=1e-6), (loss, expected_loss))
