@@ -396,3 +396,18 @@ def test_an_unknown_delta_reader_feature_is_named(tmp_path):
     write_second_commit(path, {"protocol": {"minReaderVersion": 3, "minWriterVersion": 7, **features}})
     with pytest.raises(DetnewtonError, match="futureFeature"):
         list_files(path, "hour=1")
+
+
+@pytest.mark.parametrize(
+    "drops_commits", [False, pytest.param(True, marks=expect_known_issue("a checkpoint does not show a compaction"))]
+)
+def test_delta_compaction_is_no_correction(tmp_path, drops_commits):
+    original = list_files(append_hours(tmp_path, [1, 1]), "hour=1")
+    DeltaTable(tmp_path).optimize.compact()
+    DeltaTable(append_hours(tmp_path, [2])).create_checkpoint()
+    for version in range(3 * drops_commits):
+        (tmp_path / f"_delta_log/{version:020d}.json").unlink()
+    _recent_versions.clear()
+    compacted = list_files(tmp_path, "hour=1")
+    assert compacted.file_count == 1
+    check_expectation(compacted.digest == original.digest, compacted)
