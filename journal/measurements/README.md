@@ -7,6 +7,7 @@
 - [Installations and upgrades of release 0.5.0](release-check-0.5.md)
 - [The cost of the bug fixes after release 0.5.0](cost-of-fixes-after-0.5.0.md)
 - [The reproductions of hangs and memory excesses, after their fixes](hangs-and-memory-recheck.md)
+- [The release gate after the fixes, against release 0.5.0](gate-after-fixes.md)
 - [Where the time of a retrain goes](where-the-time-goes.md)
 - [Which of the optimizer's rules save rounds](optimizer-ablation.md)
 - [`train` against its roofline](train-roofline.md)

@@ -30,6 +30,7 @@
 - [The list of retrains omitted recent ones](retrain-list-omits-recent-finished-retrains.md)
 - [The list of retrains omitted one that was changing its id](retrain-list-omits-retrain-that-changes-its-id.md)
 - [The list of retrains omitted an unfinished one](retrain-list-omits-unfinished-retrain.md)
+- [Each retrain reset `DetnewtonWeightCollapse`](retrain-resets-weight-collapse-alert.md)
 - [A revert cleared the stale-model alert](revert-clears-stale-alert.md)
 - [A revert to a promoted candidate was labelled a promotion](revert-is-labelled-promotion.md)
 - [After a short retrain, `status` listed no failed worker](short-retrain-hides-failed-worker.md)
@@ -38,6 +39,7 @@
 - [A stale named model showed under "No problems"](stale-named-model-is-no-problem.md)
 - [`status` had no problem while the published id model could not be served](status-omits-lost-coefficient-file.md)
 - [`status` and the delay gauge omitted a stuck retrain that was not first in the queue](status-omits-second-delayed-retrain.md)
+- [Ordinary tempering of a large group raised `DetnewtonWeightCollapse`](tempering-of-large-group-raises-weight-collapse.md)
 - [An unready replica exported stale gauges](unconfirmed-gauges-are-exported.md)
 - [A worker's state lagged by 25 s in both directions](worker-state-ignores-heartbeats.md)
 - [The Workers panel showed another model's retrain, and a second yielded retrain was no problem](workers-panel-shows-another-models-retrain.md)

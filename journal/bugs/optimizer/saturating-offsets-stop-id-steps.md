@@ -20,3 +20,5 @@ Never shortening a step gave margins that were not finite.
 
 **Cost.** Steps also change if a model nearly separates the labels. Of 96 other problems, 64 of them generated with strong signals, 23 took fewer rounds, and two took more: 35 instead of 34, and 41 instead of 35.
 The same three, with `id_l2 = 1e-6`, were unconverged before and after.
+A model that wrote none of the code found one problem that now ends unconverged: it needs 58 rounds instead of 44, above the default `max_rounds` of 50. It has `l2 = 1e-9`, a dense column that leaks
+the label, offsets of the wrong sign and lognormal weights. With the default `l2` it takes 27 rounds instead of 31. No remedy was tried.

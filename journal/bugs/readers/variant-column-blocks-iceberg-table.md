@@ -1,4 +1,4 @@
-# An unused `variant` column made an Iceberg table unreadable
+# An unused `variant` column made an Iceberg table unreadable (open through a catalog)
 
 **Found by.** A model that wrote none of the code, testing tables of format version 3.
 

@@ -1,6 +1,7 @@
 # Bugs: scoring and exports
 
 - [`evaluate --by` refused a column that was added to a table](added-column-is-no-segment.md)
+- [A table's added column is refused in an earlier partition (open)](added-column-is-refused-in-earlier-partition.md)
 - [Distinct binary ids shared one coefficient](binary-ids-share-a-coefficient.md)
 - [One blank cell made padded binary text score as unseen](blank-cell-makes-padded-text-binary.md)
 - [Concurrent saves left a model without its coefficient file](concurrent-saves-remove-coefficient-file.md)

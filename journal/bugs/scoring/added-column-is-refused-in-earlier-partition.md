@@ -1,4 +1,4 @@
-# A table's added column is refused in an earlier partition
+# A table's added column is refused in an earlier partition (open)
 
 **Found by.** A model that wrote none of the code, testing tables.
 

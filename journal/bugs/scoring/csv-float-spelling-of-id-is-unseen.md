@@ -11,3 +11,4 @@
 - **Cost:** One pattern match for each id cell of a scored CSV file, and a pass through Python for a column with such cells. Not measured. For a model of text ids, the unseen CSV cell `3,0` can now match `3`.
 - **Open, not tried:** Training still hashes the text, so a model of such a file scores the integers as unseen, and so do the gate and `served_evaluation` for a field that the retrain shares.
   Other keys in training would need a new `id_type`. `test_model_of_a_csv_file_with_decimal_commas_scores_integers` is an expected failure.
+  So is the decimal comma's case of `test_served_evaluation_scores_the_float_spelling_of_an_integer_id` in `tests/ids/test_known_issues.py`.

@@ -8,6 +8,7 @@
 - [An unchecked offset became the only accepted range](bad-offset-after-upgrade-blocks-healthy-hours.md)
 - [A column with many categories hid new rows from `is_in_sample`](categories-hide-new-rows.md)
 - [Closing a site delayed every window](closed-site-delays-windows.md)
+- [A cluster's backtest never ended at an hour with missing files](cluster-backtest-hangs-on-missing-files.md)
 - [A cluster's sweep with a window reported changed data](cluster-sweep-reports-changed-data.md)
 - [A column times 10 passed the gate](column-times-ten-passes-gate.md)
 - [A column that varied only beyond float32 may become constant (open)](constant-beyond-float32-passes.md)
@@ -122,6 +123,7 @@
 - [A rejected hour set the offset's range](rejected-hour-sets-offset-range.md)
 - [A column that left the files got every later hour rejected if `features` had named it](removed-column-rejects-every-hour.md)
 - [In a window of three or more, renumbered ids count as shuffled (open)](renumbered-ids-count-as-shuffled.md)
+- [A repeated sweep advised a promotion that was refused](repeated-sweep-advises-refused-promotion.md)
 - [Replaced units accepted any change of a newer column](replaced-units-accept-change-of-new-column.md)
 - [Retention let a repetition undo a revert if it kept an unfit hour](retention-lets-repetition-undo-revert.md)
 - [A revert deleted the verdict on rewritten files](revert-deletes-verdict.md)

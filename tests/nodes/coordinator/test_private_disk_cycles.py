@@ -85,3 +85,52 @@ def test_unfinished_retrain_takes_a_rewrite_of_the_next_period_only_on_request(t
         assert status.state == "delayed", status
         assert submit_retrain(allow_older=allow_older) == retrain_id
         assert wait_for_row_count(client, retrain_id) == 2500
+
+
+def submit_hour(client, logical_time, **settings):
+    request = {"snapshot_pattern": "hour=%H", "logical_time": logical_time, "minimum_coverage": 1}
+    return client.submit_retrain(format_hour(logical_time), **request, **settings)
+
+
+def format_hour(logical_time):
+    return time.strftime("hour=%H", time.gmtime(logical_time))
+
+
+def run_both_shards(directory, *init_options):
+    workers = [["--name", shard, "--data-directory", directory / shard] for shard in SHARDS]
+    return run_deployment(directory, ["--shard=east", "--shard=west", "--max-shard-rows=2000", *init_options], workers)
+
+
+@expect_known_issue("only a shard's own earlier registration shows that the retrain is no replay")
+def test_first_listing_of_a_shard_does_not_add_the_files_of_the_next_period(tmp_path):
+    logical_time = int(time.time()) - 25 * HOUR_SECONDS
+    write_shard(tmp_path, format_hour(logical_time), "east", 1000, logical_time + HOUR_SECONDS)
+    with run_both_shards(tmp_path) as client:
+        retrain_id = submit_hour(client, logical_time)
+        wait_until(lambda: "coverage is 33.3%" in client.get_retrain(retrain_id).reason)
+        write_shard(tmp_path, format_hour(logical_time), "west", 1500, time.time())
+        for status in client.follow_retrain(retrain_id, timeout_seconds=120):
+            if "next period began" in status.reason:
+                return
+        check_expectation(False, wait_for_row_count(client, retrain_id))
+
+
+@expect_known_issue("only the newest snapshot's listings are compared with the name's next period")
+def test_window_of_a_whole_cycle_skips_the_files_of_the_next_period(tmp_path):
+    first_time = int(time.time()) - 25 * HOUR_SECONDS
+
+    def write_hour(hour):
+        logical_time = first_time + hour * HOUR_SECONDS
+        for shard in SHARDS:
+            write_shard(tmp_path, format_hour(logical_time), shard, 1000 + hour, logical_time + HOUR_SECONDS)
+        (directory := tmp_path / "root" / format_hour(logical_time)).mkdir(parents=True, exist_ok=True)
+        (directory / "_SUCCESS").touch()
+        os.utime(directory / "_SUCCESS", (logical_time + HOUR_SECONDS,) * 2)
+
+    write_hour(0)
+    with run_both_shards(tmp_path, "--data", tmp_path / "root") as client:
+        assert wait_for_row_count(client, submit_hour(client, first_time)) == 2000
+        write_hour(23)
+        write_hour(24)
+        row_count = wait_for_row_count(client, submit_hour(client, first_time + 23 * HOUR_SECONDS, window=24))
+    check_expectation(row_count == 2 * 1023, row_count)

@@ -35,12 +35,15 @@ class Site:
         for name in ("root", *SHARDS):
             (directory / name).mkdir()
 
-    def write_snapshot(self, name, seed, change_columns=lambda columns: None, has_manifest=False):
+    def write_snapshot(
+        self, name, seed, change_columns=lambda columns: None, has_manifest=False, rewritten_shards=SHARDS
+    ):
         staging_root = self.directory / "staging"  # The leader must never list a file in `root`.
         for index, shard in enumerate(SHARDS):
-            change_columns(columns := build_columns(ROW_COUNT + seed, seed=(seed, index)))
-            for path in (self.directory / shard, staging_root):
-                write_columns(path / name / shard / "part-0.parquet", columns)
+            if shard in rewritten_shards:
+                change_columns(columns := build_columns(ROW_COUNT + seed, seed=(seed, index)))
+                write_columns(self.directory / shard / name / shard / "part-0.parquet", columns)
+            shutil.copytree(self.directory / shard / name / shard, staging_root / name / shard)
         (self.root / name).mkdir(exist_ok=True)
         if has_manifest:
             run_successfully("manifest", staging_root / name, "--write")
@@ -157,6 +160,21 @@ def test_window_takes_a_manifest_only_in_its_own_cycle(site, seed, expected):
     assert model.older_snapshots == expected
 
 
+@contextlib.asynccontextmanager
+async def run_private_leader(config_path, disk, *init_options):
+    """The leader runs in this process, and the worker of the only shard, `east`, has `disk`."""
+    with PortReservations() as ports:
+        options = "--replica", f"{HOST}:{ports.reserve_free_port()}", "--shard=east", "--max-shard-rows=2000"
+        run_successfully("init", config_path.parent, *options, *init_options)
+        async with open_replica(load_config(config_path), "replica-0") as replica, asyncio.TaskGroup() as tasks:
+            await replica.history.catch_up(force=False)
+            task, leader = tasks.create_task(replica.run()), replica.leader
+            with run_node("worker", "--config", config_path, "--name=east", "--data-directory", disk):
+                await wait_until_async(lambda: leader.term and leader.hub.get_workers())
+                yield leader
+            task.cancel()
+
+
 async def test_file_that_is_added_during_the_rounds_extends_the_encoding(tmp_path, monkeypatch):
     disk, config_path, build_commit = tmp_path / "disk", tmp_path / "deployment.toml", MachineDriver.build_commit
 
@@ -172,18 +190,10 @@ async def test_file_that_is_added_during_the_rounds_extends_the_encoding(tmp_pat
 
     write_part(0, ["a", "b"])
     monkeypatch.setattr(MachineDriver, "build_commit", add_part)
-    with PortReservations() as ports:
-        address = f"{HOST}:{ports.reserve_free_port()}"
-        run_successfully("init", tmp_path, "--replica", address, "--shard=east", "--max-shard-rows=2000")
-        async with open_replica(load_config(config_path), "replica-0") as replica, asyncio.TaskGroup() as tasks:
-            await replica.history.catch_up(force=False)
-            task, leader = tasks.create_task(replica.run()), replica.leader
-            with run_node("worker", "--config", config_path, "--name=east", "--data-directory", disk):
-                await wait_until_async(lambda: leader.term and leader.hub.get_workers())
-                retrain_id = await submit_snapshot(leader.term, None, "hour-1", categorical=("campaign",))
-                await wait_until_async(lambda: leader.term.saved_state.retrains[retrain_id].is_finished)
-                model = (await leader.term.log.read_channel(Channel.PUBLISHED)).decode_model()
-            task.cancel()
+    async with run_private_leader(config_path, disk) as leader:
+        retrain_id = await submit_snapshot(leader.term, None, "hour-1", categorical=("campaign",))
+        await wait_until_async(lambda: leader.term.saved_state.retrains[retrain_id].is_finished)
+        model = (await leader.term.log.read_channel(Channel.PUBLISHED)).decode_model()
     assert model.row_count == 2000
     assert {f'campaign="{name}"' for name in "abcd"} <= set(model.feature_names)
 
@@ -201,3 +211,47 @@ def test_lost_partition_that_where_cannot_match_delays_no_retrain(site):
         wait_until(is_decided)
         status = client.get_retrain(retrain_id)
     check_expectation(status.state == "published", status.reason)
+
+
+@expect_known_issue("only the whole manifest is compared with that of the previous cycle")
+def test_recurring_name_waits_for_each_shard_of_a_manifest(site):
+    with site.run_cluster() as client:
+        for hour, name in (5, "hour-05"), (28, "hour-04"):
+            publish_snapshot(client, site.write_snapshot(name, hour, has_manifest=True), **select_hour(hour))
+        site.write_snapshot("hour-05", 29, has_manifest=True, rewritten_shards=SHARDS[:1])
+        retrain_id = client.submit_retrain("hour-05", minimum_coverage=1, **select_hour(29))
+        for status in client.follow_retrain(retrain_id, timeout_seconds=120):
+            if "earlier due time" in status.reason:
+                return
+        assert status.state == "published", status.reason
+        check_expectation(False, client.get_model(status.version).row_count)
+
+
+@expect_known_issue("the bound of one restart covers only the files that the leader lists")
+async def test_rewrites_of_an_older_snapshot_in_every_last_round_do_not_starve_the_retrain(tmp_path, monkeypatch):
+    disk, root, config_path = tmp_path / "disk", tmp_path / "root", tmp_path / "deployment.toml"
+    build_commit, rewrite_count = MachineDriver.build_commit, 0
+
+    def write_hour(hour, row_count):
+        write_columns(disk / f"hour-{hour}/east/part-0.parquet", build_columns(row_count, seed=hour))
+        for directory in disk / f"hour-{hour}", root / f"hour-{hour}":
+            directory.mkdir(parents=True, exist_ok=True)
+            (directory / "_SUCCESS").touch()
+
+    async def rewrite_older_hour(driver):
+        nonlocal rewrite_count
+        draft = await build_commit(driver)
+        if draft.record.outcome and rewrite_count < 4:
+            rewrite_count += 1
+            write_hour(1, 1000 + rewrite_count)
+        return draft
+
+    for hour in 1, 2:
+        write_hour(hour, 1000)
+    monkeypatch.setattr(MachineDriver, "build_commit", rewrite_older_hour)
+    async with run_private_leader(config_path, disk, "--data", root) as leader:
+        retrain_id = await submit_snapshot(leader.term, None, "hour-2", window=2, gate=False)
+        await wait_until_async(lambda: leader.term.saved_state.retrains[retrain_id].is_finished)
+        model = (await leader.term.log.read_channel(Channel.PUBLISHED)).decode_model()
+    assert model.older_snapshots == ["hour-1"]
+    check_expectation(rewrite_count < 4, rewrite_count)
