@@ -33,3 +33,4 @@
 - [Structure review](structure-review.md)
 - [The worker pool on 24 machines](pool-on-real-machines.md)
 - [An id model on 100 machines](full-size-ids.md)
+- [16 million ids through throttled relays, and 48 hours beyond memory](id-relays-and-48-hours.md)

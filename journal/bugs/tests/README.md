@@ -1,5 +1,6 @@
 # Bugs: tests
 
+- [The fault harness joined a cancelled upload with the next message](harness-joins-cancelled-upload.md)
 - [Shared test code](test-helpers.md)
 - [Tests that changed with the fixes](changed-tests.md)
 - [The fault checker counted a renewal's supplements as senders of Hessians](checker-counts-supplements-in-renewal.md)

@@ -12,7 +12,7 @@
 - [A cluster's sweep with a window reported changed data](cluster-sweep-reports-changed-data.md)
 - [A column times 10 passed the gate](column-times-ten-passes-gate.md)
 - [A column that varied only beyond float32 may become constant (open)](constant-beyond-float32-passes.md)
-- [Without a root, every hour of `latest` counted as the same rows](constant-name-counts-as-same-rows.md)
+- [Without a root, every hour of `latest` counted as the same rows (partly open)](constant-name-counts-as-same-rows.md)
 - [Copied rows of click rates were published (partly open)](copied-click-rates-pass.md)
 - [The model's own rows are out of sample after a small correction (open)](corrected-column-counts-as-new-rows.md)
 - [A single CSV file held out other rows with several workers](csv-holdout-depends-on-worker-count.md)

@@ -1,4 +1,4 @@
-# Without a root, every hour of `latest` counted as the same rows
+# Without a root, every hour of `latest` counted as the same rows (partly open)
 
 **Found by** a model that wrote none of the code, testing shards on the workers' own disks.
 
@@ -14,3 +14,6 @@ An id model that was 5.4% worse on new rows passed, because the model in service
 **Test.** `test_new_rows_under_a_constant_name_are_out_of_sample` in `tests/nodes/coordinator/test_private_disk_history.py`.
 
 **Cost.** Each version on workers' disks stores a few bytes for each shard. The first hour after the upgrade still counts as the same rows, because release 0.5.0 stored no hashes.
+
+**Still open.** Without a logical time, the worse id model still passes. `find_ambiguous_ages` counts the hour as a possible correction, so the model in service is still charged its optimism.
+Nothing further was tried. `test_worse_id_model_of_new_rows_under_a_constant_name_is_rejected`, in the same file, is an expected failure for that case.

@@ -256,3 +256,26 @@ async def test_rewrites_of_an_older_snapshot_in_every_last_round_do_not_starve_t
         model = (await leader.term.log.read_channel(Channel.PUBLISHED)).decode_model()
     assert model.older_snapshots == ["hour-1"]
     check_expectation(rewrite_count < 4, rewrite_count)
+
+
+@pytest.mark.parametrize(
+    "has_times",
+    [True, pytest.param(False, marks=expect_known_issue("without a logical time, new rows may be a correction"))],
+)
+def test_worse_id_model_of_new_rows_under_a_constant_name_is_rejected(site, has_times):
+    generator = np.random.default_rng(0)
+    effects = 0.8 * generator.normal(size=600)
+
+    def add_ids(columns):
+        columns["ad"] = ids = generator.integers(len(effects), size=len(columns["label"]))
+        columns["label"] = 1 * (generator.logistic(size=len(ids)) < 0.5 * columns["x0"] + effects[ids] - 1)
+
+    states = []
+    with site.run_cluster(has_root=False) as client:
+        for hour, id_l2 in enumerate([2e-4, 3e-3]):
+            fields = {"logical_time": START_TIME + 3600 * hour} if has_times else {}
+            name = site.write_snapshot("latest", hour, add_ids)
+            retrain_id = client.submit_retrain(name, ids=["ad"], id_l2=id_l2, minimum_coverage=1, **fields)
+            states.append(client.wait_for_retrain(retrain_id, timeout_seconds=120).state)
+    assert states in (["published", "rejected"], ["published", "published"])
+    check_expectation(states[1] == "rejected", states)

@@ -7,8 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.formats.codec import compute_digest
+from detnewton.nodes.transport.uplink import Link
 from detnewton.training.retrain.messages import Acknowledgement, Rejection, RejectionReason, Submission
 from detnewton.training.scheduler.messages import Inventory
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.waiting import wait_until_async
 from tests.network_faults.harness import build_allocation, build_assignment, build_request
 from tests.network_faults.tcp_proxy import TcpProxy
@@ -79,6 +81,39 @@ async def test_lost_request_arrives_over_the_standby_path_and_the_worker_returns
     assert None not in worker.assignments
     assert site.replica.events == [("connect", "w")]
     assert hub.get_byte_counts()[0] // len(BLOB) <= 2
+
+
+@expect_known_issue("a relay's probe is ignored during a transfer, also in later rounds")
+@pytest.mark.parametrize("site", ["fallback-frozen_relay"], indirect=True)
+async def test_worker_on_a_busy_direct_link_returns_to_its_relay_in_a_later_round(site, monkeypatch):
+    hub, worker, uplink = site.replica.hub, site.worker, site.worker.uplink
+    handle_path_message, path_messages = uplink._handle_path_message, []
+
+    def record_path_message(link, message):
+        handle_path_message(link, message)
+        if link.rank == 0:
+            path_messages.append(message)
+
+    def has_returned():
+        return [link.rank for link in uplink.links if link.is_subscribed] == [0]
+
+    async def run_round(round_number):
+        hub.set_request(request := build_request(round_number, reference_blob=BLOB), BLOB)
+        await worker.wait_for_request(request)
+
+    hub.set_assignment(build_assignment())
+    await run_round(1)
+    site.stall_path()
+    await run_round(2)
+    monkeypatch.setattr(Link, "has_active_transfer", True)
+    monkeypatch.setattr(uplink, "_handle_path_message", record_path_message)
+    for proxy in site.proxies:
+        proxy.restore_traffic()
+    for round_number in range(3, 6):
+        path_messages.clear()
+        await wait_until_async(lambda: path_messages or has_returned())
+        await run_round(round_number)
+    check_expectation(has_returned(), uplink.active_link.url)
 
 
 async def test_assignment_arrives_after_a_stall_between_retrains(site):
