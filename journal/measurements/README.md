@@ -6,6 +6,8 @@
 - [Release 0.5.0 on 864 workers, and under power losses](full-size-0.5.md)
 - [Installations and upgrades of release 0.5.0](release-check-0.5.md)
 - [The cost of the bug fixes after release 0.5.0](cost-of-fixes-after-0.5.0.md)
+- [The reproductions of hangs and memory excesses, after their fixes](hangs-and-memory-recheck.md)
+- [The release gate after the fixes, against release 0.5.0](gate-after-fixes.md)
 - [Where the time of a retrain goes](where-the-time-goes.md)
 - [Which of the optimizer's rules save rounds](optimizer-ablation.md)
 - [`train` against its roofline](train-roofline.md)
@@ -31,3 +33,4 @@
 - [Structure review](structure-review.md)
 - [The worker pool on 24 machines](pool-on-real-machines.md)
 - [An id model on 100 machines](full-size-ids.md)
+- [16 million ids through throttled relays, and 48 hours beyond memory](id-relays-and-48-hours.md)

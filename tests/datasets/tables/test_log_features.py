@@ -5,6 +5,7 @@ import string
 import struct
 import uuid
 import zlib
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from urllib.parse import unquote
@@ -29,6 +30,7 @@ from detnewton.formats.settings import TrainingSettings
 from detnewton.nodes.coordinator.inputs.table_window import iterate_partitions
 from detnewton.readers.deleted_rows import encode_deleted_rows
 from testing.emulators import run_azure_emulator
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.object_store import BUCKET, HOST, create_client, format_uri
 from testing.tables import (
     append_hours,
@@ -329,6 +331,19 @@ def test_flipped_bit_in_an_iceberg_deletion_vector_is_refused(tmp_path):
             find_current_files(table.metadata_location)
 
 
+@expect_known_issue("the footer has no checksum, and is not compared with the manifest's entry")
+def test_flipped_bit_in_a_puffin_footer_restores_no_deleted_row(tmp_path):
+    (table := create_iceberg_table(tmp_path)).append(ROWS)
+    write_puffin_file(path := tmp_path / "a.puffin", table)
+    add_delete_file(table, path, DataFileContent.POSITION_DELETES)
+    content = bytearray(path.read_bytes())
+    content[content.rindex(b".parquet") + 1] ^= 1
+    path.write_bytes(content)
+    with suppress(InputError):
+        row_count = train_model(table.metadata_location, exclude=("hour",)).row_count
+        check_expectation(row_count == len(REMAINING_ROWS), row_count)
+
+
 def test_puffin_file_is_read_once_for_all_its_entries(tmp_path, monkeypatch):
     (table := create_iceberg_table(tmp_path)).append(ROWS)
     write_puffin_file(path := tmp_path / "a.puffin", table)
@@ -381,3 +396,18 @@ def test_an_unknown_delta_reader_feature_is_named(tmp_path):
     write_second_commit(path, {"protocol": {"minReaderVersion": 3, "minWriterVersion": 7, **features}})
     with pytest.raises(DetnewtonError, match="futureFeature"):
         list_files(path, "hour=1")
+
+
+@pytest.mark.parametrize(
+    "drops_commits", [False, pytest.param(True, marks=expect_known_issue("a checkpoint does not show a compaction"))]
+)
+def test_delta_compaction_is_no_correction(tmp_path, drops_commits):
+    original = list_files(append_hours(tmp_path, [1, 1]), "hour=1")
+    DeltaTable(tmp_path).optimize.compact()
+    DeltaTable(append_hours(tmp_path, [2])).create_checkpoint()
+    for version in range(3 * drops_commits):
+        (tmp_path / f"_delta_log/{version:020d}.json").unlink()
+    _recent_versions.clear()
+    compacted = list_files(tmp_path, "hour=1")
+    assert compacted.file_count == 1
+    check_expectation(compacted.digest == original.digest, compacted)
