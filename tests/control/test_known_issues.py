@@ -52,17 +52,7 @@ def test_window_ignores_the_rate_of_a_model_that_samples_by_its_condition(where)
     check_expectation(not conflicts, conflicts)
 
 
-@expect_known_issue("the state equals that after a mistaken weight was cancelled")
-def test_window_skips_an_hour_whose_request_with_a_correcting_weight_was_cancelled():
-    world = World(hours=range(4))
-    retrain_id = world.submit("hour-2", weight="w")
-    world.apply(commands.CommitRound(retrain_id, world.get_attempt(retrain_id).number, ROUND))
-    assert world.cancel()
-    conflicts = find_rate_conflicts(world.state, world.build_request("hour-3"), {"hour-2": 2})
-    check_expectation("hour-2" in conflicts, conflicts)
-
-
-@expect_known_issue("a condition that does not name the label may be harmless, and its rate that of the files")
+@expect_known_issue("a condition may be harmless, and its rate that of the files")
 def test_backtest_ignores_the_rate_of_a_deleted_model_that_sampled_through_another_column():
     world = World(hours=range(4))
     assert world.submit("hour-1", model="m", negative_sampling_rate=0.5, where="clicks > 0 OR bucket = 0")

@@ -14,7 +14,7 @@
 - [Cancelling the retrain of faulty files also cancelled their correction](cancellation-ends-later-correction.md)
 - [One cancellation stopped a schedule with a constant pattern](cancellation-stops-schedule-with-constant-name.md)
 - [A cancellation without a revision was acknowledged and forgotten](cancellation-without-revision-is-forgotten.md)
-- [The weight or offset of a cancelled request made later windows skip healthy hours](cancelled-column-discards-window.md)
+- [The weight or offset of a cancelled request makes later windows skip healthy hours (open)](cancelled-column-discards-window.md)
 - [A cancelled request's wrong time blocked all later hours](cancelled-logical-time-blocks-later-hours.md)
 - [A retrain was published after its cancellation was confirmed](cancelled-repeated-window-is-published.md)
 - [Cancelling the resubmission of a rejected snapshot cleared its alarm](cancelled-resubmission-hides-rejection.md)

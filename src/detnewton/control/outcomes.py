@@ -150,12 +150,12 @@ def _record_sampling(draft: StateDraft, retrain: Retrain) -> None:
                 draft.update_snapshot(request.model, name, **record.get_sampling_fields())
     if is_stated:
         record_attempt_sampling(draft, request, attempt)
-    if attempt.interruption not in (None, Interruption.CANCELLED) and has_statement:
+    if attempt.interruption and has_statement:
         _record_interrupted_columns(draft, request)
 
 
 def _record_interrupted_columns(draft: StateDraft, request: TrainingRequest) -> None:
-    """Nothing has confirmed or withdrawn them, so none replaces those of another interrupted attempt."""
+    """Nothing has confirmed or refuted them, so none replaces those of another interrupted attempt."""
     record = draft.state.get_model(request.model).snapshots[request.snapshot.name]
     columns = Sampling.from_settings(request.settings).columns
     if record.interrupted_columns is not None and columns not in record.interrupted_columns:

@@ -77,7 +77,7 @@ def list_omitted_columns(record: SnapshotRecord, settings: TrainingSettings) -> 
 
 
 def _list_stated_columns(record: SnapshotRecord) -> tuple[tuple[str | None, ...], ...]:
-    """Those of a rejected, failed or cancelled attempt do not count."""
+    """Those of a rejected or failed attempt do not count."""
     if record.sampling is None:
         return ()
     return (record.sampling.columns,) if record.interrupted_columns is None else record.interrupted_columns

@@ -271,7 +271,7 @@ class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     """`compute_condition_key` of the request that stated `sampling`. Release 0.5.0 omits it."""
     interrupted_columns: tuple[tuple[str | None, ...], ...] | None = None
     """None if a model was published with the weight and offset of `sampling`. Otherwise those may be a mistake,
-    and these count instead: the `Sampling.columns` of each interrupted attempt that was not cancelled."""
+    and these count instead: the `Sampling.columns` of each interrupted attempt."""
     verdict: ValidationResult | None = None
 
     @property
