@@ -17,6 +17,7 @@ from detnewton.errors import InputError
 from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX, RetrainState
 from detnewton.nodes.coordinator.inputs.snapshot_range import list_snapshot_range
 from testing.commands import run_command
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.metrics import compute_expected_metrics
 from testing.reference import read_dataset, solve_reference
 from testing.shards import build_columns, write_columns
@@ -237,3 +238,9 @@ def test_timeout_counts_from_the_start_of_each_wait(monkeypatch, wait_seconds, i
         monkeypatch.setattr(backtest, name, value, raising=False)
     backtest._run_on_cluster(client, "hour-0", 0)
     assert client.cancel_retrain.called == is_cancelled
+
+
+@expect_known_issue("the status reports a failed listing as it does absent files")
+def test_hour_is_not_incomplete_during_a_storage_outage():
+    status = SimpleNamespace(state=RetrainState.PENDING, reason=f"{SNAPSHOT_WAIT_PREFIX}503 Service Unavailable")
+    check_expectation(not backtest._is_incomplete(Mock(), status), status.reason)

@@ -10,6 +10,8 @@
 
 **Failed attempt.** The test for keys that are ahead of the clock first kept the compactions' times. Such a table then published 0 of 6 periods once it was compacted; see `test_compacted_keys_of_a_zone_ahead_of_utc_complete_each_other`.
 
+**Still open.** In a zone ahead of UTC, one late row dates a partition's whole compacted file, which delays the schedule. `test_late_rows_and_a_compaction_do_not_hide_a_zone_ahead_of_utc` is an expected failure.
+
 **Test.** `test_compaction_keeps_the_write_time_of_rows` in `tests/datasets/tables/test_windows.py`.
 
 **Cost.** The check reads the commits back to the later partition's first file (not measured).

@@ -13,6 +13,6 @@ It supplies no rate, because the model may have been deleted for stating a wrong
 `test_backtest_of_a_recreated_model_is_refused_if_the_deleted_one_had_another_rate` and the following test in `tests/control/test_sampling_rates.py`.
 
 **Cost.** Such hours need `--negative-sampling-rate`.
-So do unsampled hours, if the deleted model sampled by a `where` that does not name the label, such as `clicks > 0 OR bucket = 0`. A model that wrote none of the code found that.
-[Such a condition may be harmless](filtered-model-imposes-its-sampling-rate.md), so its rate counts as that of the files. Not tried.
+So do unsampled hours, if the deleted model sampled by its `where`, such as `clicks > 0 OR bucket = 0`. A model that wrote none of the code found that.
+[Such a condition may be harmless](filtered-model-imposes-its-sampling-rate.md), so its rate counts as that of the files; two rules that told them apart failed.
 `test_backtest_ignores_the_rate_of_a_deleted_model_that_sampled_through_another_column` in `tests/control/test_known_issues.py` is an expected failure.

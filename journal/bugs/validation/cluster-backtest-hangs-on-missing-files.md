@@ -16,7 +16,8 @@ with every expected worker connected, or in the leader's wait.
 no worker had. Checking only `workers` of the cluster's status skipped a healthy hour after a worker was killed: that list omits the disconnected ones.
 
 **Cost.** One more field of the status, and one status request for each poll in that state. The backtest still waits if the leader has release 0.5.0,
-or while any expected worker is absent. A worker whose listing fails for 10 s cannot be told from one without the files.
+or while any expected worker is absent. A worker whose listing fails for 10 s is not told from one without the files, so an outage of 30 s skipped two healthy hours, with exit status 1.
+That of a root already did so; `test_hour_is_not_incomplete_during_a_storage_outage` is an expected failure for it.
 
 **Tests.** In `tests/cli/test_backtest.py`: `test_cluster_skips_only_the_hour_that_lacks_a_file_of_its_manifest` and
 `test_timeout_counts_from_the_start_of_each_wait`. Two more show that an absent worker's hour is not skipped.

@@ -14,6 +14,9 @@ Giving a correction of the same time another key kept its first version's click 
 
 **Test.** `test_new_rows_under_a_constant_name_are_out_of_sample` in `tests/nodes/coordinator/test_private_disk_history.py`.
 
+**Other names that recur.** Under `hour-%H`, each cycle still replaces the last one among the accepted hours, and a window of a whole cycle counts the new hour as in sample. The key with the logical time covered that (inferred).
+`test_next_cycle_is_out_of_sample_in_a_window_of_a_whole_cycle` is an expected failure.
+
 **Cost.** Each version on workers' disks stores a few bytes for each shard. The first hour after the upgrade still counts as the same rows, because release 0.5.0 stored no hashes.
 
 **Still open.** Without a logical time, the worse id model still passes. `find_ambiguous_ages` counts the hour as a possible correction, so the model in service is still charged its optimism.

@@ -24,6 +24,7 @@ from detnewton.nodes.coordinator.inputs.discovery import find_newest_snapshot
 from detnewton.nodes.coordinator.inputs.listing import _find_absent_root
 from detnewton.nodes.coordinator.inputs.table_window import iterate_partitions
 from detnewton.nodes.coordinator.inputs.window import list_window
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.tables import create_iceberg_table, create_rows
 
 HOURS = [datetime(2027, 3, 1, hour, tzinfo=UTC) for hour in (8, 9, 10)]
@@ -172,6 +173,19 @@ def test_compacted_keys_of_a_zone_ahead_of_utc_complete_each_other(tmp_path):
         commit.write_text(f'{start}"modificationTime":{int(rest[:13]) - 8 * 3_600_000}{rest[13:]}')
     assert DeltaTable(tmp_path).optimize.compact()["numFilesAdded"] == 3
     assert find_complete_name(tmp_path) == f"key={keys[1]}"
+
+
+@expect_known_issue("a compacted file's rows count as written at the partition's last write")
+def test_late_rows_and_a_compaction_do_not_hide_a_zone_ahead_of_utc(tmp_path):
+    keys = format_hours([-3, -2, -1, 6, 7])
+    write_delta(tmp_path, dict.fromkeys(keys[:3], 50))
+    for commit in (tmp_path / "_delta_log").glob("*.json"):
+        start, _, rest = commit.read_text().partition('"modificationTime":')
+        commit.write_text(f'{start}"modificationTime":{int(rest[:13]) - 8 * 3_600_000}{rest[13:]}')
+    write_delta(tmp_path, dict.fromkeys(keys, 1))
+    assert find_complete_name(tmp_path) == f"key={keys[3]}"
+    DeltaTable(tmp_path).optimize.compact()
+    check_expectation((name := find_complete_name(tmp_path)) == f"key={keys[3]}", name)
 
 
 def test_tag_on_an_old_snapshot_lets_no_future_row_complete_an_hour(tmp_path):
