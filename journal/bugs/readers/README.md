@@ -92,7 +92,7 @@
 - [A pattern did not match a table's added column if `where` used it](pattern-misses-added-column-of-where.md)
 - [`where` compared a promoted float in float32](promoted-float-is-compared-in-float32.md)
 - [A Puffin file was decoded once for each of its deletion vectors](puffin-file-is-decoded-for-each-vector.md)
-- [One flipped bit in a Puffin footer brings deleted rows back (open)](puffin-footer-bit-restores-deleted-rows.md)
+- [One flipped bit in a Puffin footer brought deleted rows back](puffin-footer-bit-restores-deleted-rows.md)
 - [`train` refused a rare identifier as the float32 form of a frequent one](rare-float64-id-is-refused-as-float32.md)
 - [A renamed Iceberg partition column was null in files that do not store it](renamed-partition-column-is-null.md)
 - [After an Iceberg partition field was renamed, no partition could be trained](renamed-partition-field-blocks-table.md)

@@ -8,6 +8,7 @@ import zlib
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from unittest.mock import patch
 from urllib.parse import unquote
 
 import numpy as np
@@ -16,7 +17,7 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 from moto.server import ThreadedMotoServer
-from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestWriter
 from pyiceberg.typedef import Record
 from pyiceberg.types import StringType
 from pyroaring import BitMap64
@@ -124,20 +125,30 @@ def test_delta_mode_name_ignores_the_field_ids_of_a_file(tmp_path):
     assert_optimum(train_model(path), ROWS)
 
 
-def add_delete_file(table, path, content, entry_count=1):
+def add_delete_file(table, path, content, entry_count=1, **overrides):
+    """PyIceberg writes no manifest of format version 3, whose fields a deletion vector needs."""
     [task] = table.scan().plan_files()
     if path.suffix == ".parquet":
         pq.write_table(pa.table({"file_path": [task.file.file_path] * len(DELETED_ROWS), "pos": DELETED_ROWS}), path)
+    fields = {"record_count": len(DELETED_ROWS)}
+    if (version := 3 if path.suffix == ".puffin" else 2) == 3:
+        fields |= {"referenced_data_file": task.file.file_path, "content_offset": 4}
     file = DataFile.from_args(
+        version,
         content=content,
         file_path=path.as_uri(),
         file_format=FileFormat[path.suffix[1:].upper()],
         partition=Record(1),
-        record_count=len(DELETED_ROWS),
         file_size_in_bytes=path.stat().st_size,
+        **fields | overrides,
     )
     file.spec_id = table.spec().spec_id
-    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as snapshot:
+    build_schema = ManifestWriter._with_partition
+    with (
+        patch.object(ManifestWriter, "_with_partition", lambda writer, _: build_schema(writer, version)),
+        table.transaction() as transaction,
+        transaction.update_snapshot().fast_append() as snapshot,
+    ):
         for _ in range(entry_count):
             snapshot.append_data_file(file)
 
@@ -301,12 +312,12 @@ def test_delta_table_in_azure(tmp_path):
         assert_optimum(train_model(bucket.format_uri("table/hour=2")), create_rows(2, 1))
 
 
-def write_puffin_file(path, table):
+def write_puffin_file(path, table, data_path=None):
     [task] = table.scan().plan_files()
     bitmap = struct.pack("<i", 1681511377) + BitMap64(DELETED_ROWS.tolist()).serialize()
     content = struct.pack(">i", len(bitmap)) + bitmap + struct.pack(">I", zlib.crc32(bitmap))
     blob = {"type": "deletion-vector-v1", "fields": [], "snapshot-id": -1, "sequence-number": -1, "offset": 4}
-    blob |= {"length": len(content), "properties": {"referenced-data-file": task.file.file_path}}
+    blob |= {"length": len(content), "properties": {"referenced-data-file": data_path or task.file.file_path}}
     footer = json.dumps({"blobs": [blob]}).encode()
     path.write_bytes(b"PFA1".join([b"", content, footer + struct.pack("<q", len(footer)), b""]))
     return len(content)
@@ -331,17 +342,32 @@ def test_flipped_bit_in_an_iceberg_deletion_vector_is_refused(tmp_path):
             find_current_files(table.metadata_location)
 
 
-@expect_known_issue("the footer has no checksum, and is not compared with the manifest's entry")
 def test_flipped_bit_in_a_puffin_footer_restores_no_deleted_row(tmp_path):
     (table := create_iceberg_table(tmp_path)).append(ROWS)
-    write_puffin_file(path := tmp_path / "a.puffin", table)
+    byte_count = write_puffin_file(path := tmp_path / "a.puffin", table)
     add_delete_file(table, path, DataFileContent.POSITION_DELETES)
-    content = bytearray(path.read_bytes())
-    content[content.rindex(b".parquet") + 1] ^= 1
-    path.write_bytes(content)
-    with suppress(InputError):
-        row_count = train_model(table.metadata_location, exclude=("hour",)).row_count
-        check_expectation(row_count == len(REMAINING_ROWS), row_count)
+    intact = path.read_bytes()
+    for offset in range(4 + byte_count, len(intact)):
+        path.write_bytes(intact[:offset] + bytes([intact[offset] ^ 1]) + intact[offset + 1 :])
+        with suppress(DetnewtonError):
+            [file] = find_current_files(table.metadata_location)
+            assert file.metadata.deleted_rows == encode_deleted_rows(DELETED_ROWS), offset
+
+
+@pytest.mark.parametrize("field", [{"record_count": 1}, {"content_offset": 5}, {"referenced_data_file": "other"}])
+def test_deletion_vector_that_differs_from_its_manifest_entry_is_refused(tmp_path, field):
+    (table := create_iceberg_table(tmp_path)).append(ROWS)
+    write_puffin_file(path := tmp_path / "a.puffin", table)
+    add_delete_file(table, path, DataFileContent.POSITION_DELETES, **field)
+    with pytest.raises(InputError, match="no deletion vector that matches its manifest entry"):
+        find_current_files(table.metadata_location)
+
+
+def test_dangling_deletion_vector_of_a_removed_data_file_is_ignored(tmp_path):
+    (table := create_iceberg_table(tmp_path)).append(ROWS)
+    write_puffin_file(path := tmp_path / "a.puffin", table, data_path := (tmp_path / "removed.parquet").as_uri())
+    add_delete_file(table, path, DataFileContent.POSITION_DELETES, referenced_data_file=data_path)
+    assert_optimum(train_model(table.metadata_location, exclude=("hour",)), ROWS)
 
 
 def test_puffin_file_is_read_once_for_all_its_entries(tmp_path, monkeypatch):

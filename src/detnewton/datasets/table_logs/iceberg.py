@@ -7,22 +7,34 @@ import struct
 import zlib
 from collections import defaultdict
 from collections.abc import Iterator
-from functools import cached_property
+from functools import cache, cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from pyiceberg.avro.file import AvroFile
 from pyiceberg.catalog import load_catalog
 from pyiceberg.catalog.noop import NoopCatalog
 from pyiceberg.conversions import from_bytes
+from pyiceberg.io import FileIO
 from pyiceberg.io.pyarrow import _read_deletes
-from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestEntry, ManifestFile
+from pyiceberg.manifest import (
+    DATA_FILE_TYPE,
+    MANIFEST_ENTRY_SCHEMAS,
+    DataFile,
+    DataFileContent,
+    FileFormat,
+    ManifestEntry,
+    ManifestEntryStatus,
+    ManifestFile,
+    _inherit_from_manifest,
+)
 from pyiceberg.partitioning import PartitionField
 from pyiceberg.schema import index_by_id
 from pyiceberg.serializers import Compressor
 from pyiceberg.table import StaticTable, Table
 from pyiceberg.table.delete_file_index import DeleteFileIndex
-from pyiceberg.table.deletion_vector import deletion_vectors_from_puffin_file
+from pyiceberg.table.deletion_vector import DeletionVector, deletion_vectors_from_puffin_file
 from pyiceberg.table.metadata import TableMetadataUtil
 from pyiceberg.table.puffin import PuffinFile
 from pyiceberg.table.snapshots import Operation, Snapshot, ancestors_of
@@ -44,6 +56,7 @@ _UNORDERED_TYPES = BinaryType, DecimalType, FixedType, UUIDType
 """`_convert_value` does not preserve the order of their values, so a manifest's bounds do not apply."""
 _METADATA_SUFFIXES = ".metadata.json", ".gz.metadata.json", ".metadata.json.gz"
 _VERSION_NAME = re.compile(rf"v?(\d+)(?:{'|'.join(map(re.escape, _METADATA_SUFFIXES))})?")
+_FILE_FIELD_INDEXES = {field.name: index for index, field in enumerate(DATA_FILE_TYPE[3].fields)}
 
 
 class _Manifest(NamedTuple):
@@ -112,6 +125,32 @@ def _find_current_metadata(store: FileStore, directory: str) -> str:
     return path
 
 
+def _fetch_entries(manifest: ManifestFile, io: FileIO) -> list[ManifestEntry]:
+    """PyIceberg omits the fields of format version 3, which identify a deletion vector."""
+    entries = manifest.fetch_manifest_entry(io)
+    if all(entry.data_file.file_format != FileFormat.PUFFIN for entry in entries):
+        return entries
+    with AvroFile[ManifestEntry](
+        io.new_input(manifest.manifest_path),
+        MANIFEST_ENTRY_SCHEMAS[3],
+        read_types={-1: ManifestEntry, 2: DataFile},
+        read_enums={0: ManifestEntryStatus, 101: FileFormat, 134: DataFileContent},
+    ) as reader:
+        return [_inherit_from_manifest(item, manifest) for item in reader if item.status != ManifestEntryStatus.DELETED]
+
+
+def _select_vector(file: DataFile, vectors: dict[int, DeletionVector]) -> dict[str, pa.ChunkedArray]:
+    """Return the deleted rows of one manifest entry by data file. A Puffin footer has no checksum."""
+    offset, data_path = (file[_FILE_FIELD_INDEXES[name]] for name in ("content_offset", "referenced_data_file"))
+    vector = vectors.get(offset)
+    if vector and vector.referenced_data_file == data_path and len(rows := vector.to_vector()) == file.record_count:
+        return {data_path: rows}
+    raise InputError(
+        f"{file.file_path} has no deletion vector that matches its manifest entry: "
+        f"content_offset={offset}, referenced_data_file={data_path!r}, record_count={file.record_count}"
+    )
+
+
 class IcebergLog(TableLog):
     def __init__(self, root: str, version: str | None) -> None:
         self._table = table = load_table(root)
@@ -140,15 +179,18 @@ class IcebergLog(TableLog):
     def list_files(self, selection: PartitionSelection) -> list[LoggedFile]:
         entries, index, files = self._list_entries(self._snapshot, selection), DeleteFileIndex(), []
         data_entries = [entry for entry in entries if entry.data_file.content == DataFileContent.DATA]
-        positions = {}
+        positions: dict[str, dict[str, pa.ChunkedArray]] = defaultdict(dict)
+        read_vectors = cache(self._read_vectors)  # A Puffin file has an entry for each of its vectors.
         for entry in entries:
             file = entry.data_file
             if file.content == DataFileContent.EQUALITY_DELETES and self._may_delete_rows(entry, data_entries):
                 raise InputError(f"{file.file_path} has equality deletes, which are unsupported: compact its partition")
             if file.content == DataFileContent.POSITION_DELETES:
                 index.add_delete_file(entry, file.partition)
-                if file.file_path not in positions:  # A Puffin file has an entry for each of its vectors.
-                    positions[file.file_path] = self._read_positions(file)
+                if file.file_format == FileFormat.PUFFIN:
+                    positions[file.file_path] |= _select_vector(file, read_vectors(file.file_path))
+                elif file.file_path not in positions:
+                    positions[file.file_path] = _read_deletes(self._table.io, file)
         for entry in data_entries:
             values = self._get_partition(file := entry.data_file)
             if file.file_format != FileFormat.PARQUET:
@@ -173,17 +215,16 @@ class IcebergLog(TableLog):
             for entry in data_entries
         )
 
-    def _read_positions(self, file: DataFile) -> dict[str, pa.ChunkedArray]:
-        """Return the deleted rows by data file. PyIceberg ignores a deletion vector's checksum."""
-        if file.file_format != FileFormat.PUFFIN:
-            return _read_deletes(self._table.io, file)
-        with self._table.io.new_input(file.file_path).open() as source:
+    def _read_vectors(self, path: str) -> dict[int, DeletionVector]:
+        """Return the vectors of a Puffin file by offset. PyIceberg ignores their checksums."""
+        with self._table.io.new_input(path).open() as source:
             puffin = PuffinFile(source.read())
         for blob in puffin.footer.blobs:
             payload = puffin.get_blob_payload(blob)
             if payload != struct.pack(">I", len(body := payload[4:-4])) + body + struct.pack(">I", zlib.crc32(body)):
-                raise InputError(f"the deletion vector at offset {blob.offset} of {file.file_path} fails its checksum")
-        return {item.referenced_data_file: item.to_vector() for item in deletion_vectors_from_puffin_file(puffin)}
+                raise InputError(f"the deletion vector at offset {blob.offset} of {path} fails its checksum")
+        offsets = (blob.offset for blob in puffin.footer.blobs)
+        return dict(zip(offsets, deletion_vectors_from_puffin_file(puffin), strict=True))
 
     def _get_write_time(self, entry: ManifestEntry) -> float:
         return self._commit_times.get(entry.snapshot_id or 0) or self._expired_time_bound
@@ -245,7 +286,7 @@ class IcebergLog(TableLog):
     def _read_entries(self, manifest: ManifestFile) -> _EntryGroups:
         if (groups := self._entries.get(manifest.manifest_path)) is None:
             groups = defaultdict(list)
-            for entry in manifest.fetch_manifest_entry(self._table.io):
+            for entry in _fetch_entries(manifest, self._table.io):
                 groups[tuple(self._get_partition(entry.data_file).items())].append(entry)
             self._entries[manifest.manifest_path] = groups
         return groups
