@@ -125,6 +125,7 @@
 - [An unpadded clock time selected every row](unpadded-clock-literal-selects-all-rows.md)
 - [A partition that was submitted as `hour=4` lost its verdict and its sampling rate](unpadded-hour-loses-its-verdict-and-rate.md)
 - [With `--missing indicator`, a column that no sampled file had made its files invalid](unsampled-column-invalidates-its-files.md)
+- [`IS NULL` on a Delta `variant` column selected every row](variant-column-is-null-in-where.md)
 - [An unused `variant` column made an Iceberg table unreadable (open through a catalog)](variant-column-blocks-iceberg-table.md)
 - [The vector columns `V` and `v` had to have one length](vector-names-differ-in-case.md)
 - [Longer vectors were trained on and scored by position](vectors-of-another-length-are-accepted.md)

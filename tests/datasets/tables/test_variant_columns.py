@@ -1,13 +1,15 @@
-"""Iceberg's type `variant`. PyIceberg cannot write it, so the tests change a column's type in the metadata."""
+"""The type `variant`. The tests write it as a struct, and change a column's type in the metadata."""
 
 import json
 from pathlib import Path
 
 import pyarrow as pa
 import pytest
+from deltalake import write_deltalake
 from pyiceberg.catalog import load_catalog
 
 from detnewton.datasets.table_logs.roots import open_table_log
+from detnewton.errors import InputError
 from detnewton.readers.errors import DataUnavailableError
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.tables import assert_optimum, create_iceberg_table, create_rows, train_model
@@ -45,3 +47,22 @@ def test_table_with_a_variant_column_opens_through_its_catalog(tmp_path, monkeyp
     except DataUnavailableError as error:
         check_expectation("variant" not in str(error), error)
         raise
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_delta_variant_column_is_ignored_and_not_read_as_null(tmp_path, is_nested):
+    cell = {"metadata": b"\x01\x00\x00", "value": b"\x0c\x01"}
+    cells = [{"item": cell} if is_nested else cell, None]
+    write_deltalake(tmp_path, ROWS.append_column("payload", pa.array(cells[index % 2] for index in range(len(ROWS)))))
+    commit_path = tmp_path / f"_delta_log/{0:020d}.json"
+    actions = {kind: item for line in commit_path.read_text().splitlines() for kind, item in json.loads(line).items()}
+    schema = json.loads(actions["metaData"]["schemaString"])
+    field = schema["fields"][-1]
+    (field["type"]["fields"][0] if is_nested else field)["type"] = "variant"
+    actions["metaData"]["schemaString"] = json.dumps(schema)
+    actions["protocol"] = {"minReaderVersion": 3, "readerFeatures": ["variantType"]}
+    commit_path.write_text("\n".join(json.dumps({kind: item}) for kind, item in actions.items()))
+    assert_optimum(train_model(tmp_path, exclude=("hour",)), ROWS)
+    for name in "payload", "payload.item":
+        with pytest.raises(InputError, match="payload"):
+            train_model(tmp_path, features=("x", "y"), where=f'"{name}" IS NULL')

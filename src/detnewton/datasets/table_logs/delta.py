@@ -167,6 +167,8 @@ def _map_columns(data_type: Any, mode: str, partition_keys: Collection[str] = ()
     if isinstance(data_type, dict) and "sqlType" in data_type:
         data_type, mode = data_type["sqlType"], "none"  # The fields of Spark's user-defined types are not mapped.
     for field in data_type.get("fields", ()) if isinstance(data_type, dict) else ():
+        if _has_only_variants(field["type"]):
+            continue
         field_id = field["metadata"]["delta.columnMapping.id"] if mode == "id" else None
         stored_name = field["name"] if mode == "none" else field["metadata"]["delta.columnMapping.physicalName"]
         type_changes = (field.get("metadata") or {}).get("delta.typeChanges") or ()
@@ -177,6 +179,13 @@ def _map_columns(data_type: Any, mode: str, partition_keys: Collection[str] = ()
         needs_scale = (field["name"] in partition_keys or type_changes) and str(field["type"]).startswith("decimal(")
         scale = int(field["type"].rstrip(")").partition(",")[2] or 0) if needs_scale else 0
         yield MappedColumn(field["name"], field_id, (stored_name,), children, is_promoted_float, elements, scale)
+
+
+def _has_only_variants(data_type: Any) -> bool:
+    """The reader omits a variant's stored struct, so `where` would read a mapped one as an added column of nulls."""
+    if isinstance(data_type, dict) and data_type.get("fields"):
+        return all(_has_only_variants(field["type"]) for field in data_type["fields"])
+    return bool(data_type == "variant")
 
 
 def _map_elements(data_type: Any, mode: str) -> tuple[MappedColumn, ...]:
