@@ -1,9 +1,10 @@
-"""Reads from a loopback Azure endpoint whose first download is incomplete."""
+"""Reads from a loopback Azure endpoint whose downloads or listings are incomplete."""
 
+import itertools
 import multiprocessing
 import re
 import threading
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -82,3 +83,62 @@ def test_incomplete_download_is_repeated_within_seconds(closes_connection, sends
         result.wait(RETRY_TIMEOUT_SECONDS)
         check_expectation(result.ready(), f"no result after {RETRY_TIMEOUT_SECONDS} s")
         assert result.get() == CONTENT and has_failed.is_set()
+
+
+@contextmanager
+def serve_listing(is_failure, failure_body=b"<Error><Code>InternalError</Code></Error>"):
+    """Yield the URI of a directory with two pages. `is_failure` gets the index of each request for the second."""
+    request_indexes = itertools.count()
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_HEAD(self):
+            """The status of an account without a hierarchical namespace."""
+            self.send_error(400)
+
+        def do_GET(self):
+            name, marker = ("b", "") if "marker=" in self.path else ("a", "next")
+            properties = (
+                f"<Last-Modified>{BLOB_HEADERS['Last-Modified']}</Last-Modified><Content-Length>9</Content-Length>"
+            )
+            blobs = f"<Blobs><Blob><Name>d/{name}.csv</Name><Properties>{properties}</Properties></Blob></Blobs>"
+            body = f"<EnumerationResults>{blobs}<NextMarker>{marker}</NextMarker></EnumerationResults>".encode()
+            body = failure_body if name == "b" and is_failure(next(request_indexes)) else body
+            self.send_response(200)
+            self.send_header("Content-Type", "application/xml")
+            self.send_header("x-ms-request-id", "1")
+            self.send_header("Content-Length", len(body))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with ThreadingHTTPServer((HOST, 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"abfs://account@{HOST}:{server.server_port}/clicks/d?enable_tls=false&sig=test"
+        finally:
+            server.shutdown()
+
+
+def list_names(uri):
+    store, path = resolve_uri(uri)
+    return sorted(store.list_directory(path))
+
+
+@pytest.mark.parametrize("failure_index", [0, 1, 2])
+def test_listing_is_complete_after_one_error_document(failure_index):
+    with serve_listing(lambda index: index == failure_index) as uri:
+        assert list_names(uri) == ["a.csv", "b.csv"]
+
+
+@expect_known_issue("Arrow returns the same entries as for a directory that ends at that page")
+def test_listing_is_complete_or_fails_if_it_is_always_cut_at_one_page():
+    with serve_listing(lambda _index: True) as uri, suppress(ConnectionError):
+        check_expectation((names := list_names(uri)) == ["a.csv", "b.csv"], names)
+
+
+@expect_known_issue("an exception of Azure's XML parser terminates the process inside Arrow")
+def test_empty_listing_page_does_not_abort_the_process():
+    with serve_listing(lambda _index: True, b"") as uri:
+        process = multiprocessing.get_context("spawn").Process(target=list_names, args=(uri,))
+        process.start()
+        process.join()
+    check_expectation(process.exitcode >= 0, process.exitcode)

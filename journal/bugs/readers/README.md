@@ -7,6 +7,7 @@
 - [`--ids` refused a UUID column that PyIceberg or `pyarrow` wrote](arrow-uuid-ids-refused.md)
 - [Feather files of Arrow 0.17 with a list column were refused](arrow-v4-vector-column-is-refused.md)
 - [Backslashes vanished from unquoted categories](backslash-is-removed-from-unquoted-category.md)
+- [An error document with status 200 ended an Azure listing (partly open)](azure-error-document-ends-listing.md)
 - [`\N` was read as 0 beside an escaped quote](backslash-null-marker-read-as-zero.md)
 - [Shards named `base_2025` and `base_2026` were refused](bases-named-by-year-are-refused.md)
 - [A categorical column of ids exceeded the memory limit, and was not refused (partly open)](categorical-column-of-ids-never-finishes.md)

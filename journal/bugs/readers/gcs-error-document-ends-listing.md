@@ -30,5 +30,5 @@ Where obstore cannot check, the listing is repeated until two end at the same ob
 
 **Cost.** One more request for an absent directory, and for one whose last entry is a subdirectory. Not measured.
 
-**Open.** Where obstore cannot check, two consecutive listings that are cut at the same page pass: Arrow returns exactly what it returns for the shorter directory. Azure's listing has no check.
+**Open.** Where obstore cannot check, two consecutive listings that are cut at the same page pass: Arrow returns exactly what it returns for the shorter directory. [Azure's listing](azure-error-document-ends-listing.md) has a similar limit.
 `test_gcs_listing_without_the_xml_api_is_complete_or_fails_if_it_is_always_cut_at_one_page` is an expected failure.

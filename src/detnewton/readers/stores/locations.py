@@ -69,11 +69,14 @@ class _ArrowStore(FileStore):
     @_translate_arrow_errors()
     def _list_entries(self, path: str, *, is_recursive: bool) -> dict[str, Directory]:
         """For an absent directory of GCS, Arrow would raise the same plain `OSError` as for an outage."""
-        entries = self._filesystem.get_file_info(fs.FileSelector(path, allow_not_found=True, recursive=is_recursive))
+        entries = self._fetch_entries(fs.FileSelector(path, allow_not_found=True, recursive=is_recursive))
         if not entries and self._filesystem.get_file_info(path).type != fs.FileType.Directory:
             raise FileNotFoundError(f"no object has the prefix {path}/")
         self._wait_for_final_versions(entries)
         return build_tree(path, ((entry.path.rstrip("/"), self._create_file(entry)) for entry in entries))
+
+    def _fetch_entries(self, selector: fs.FileSelector) -> list[fs.FileInfo]:
+        return list(self._filesystem.get_file_info(selector))
 
     def read_blocks(self, file: DataFile, start: int, stop: int) -> Iterator[memoryview]:
         block_bytes = _LOCAL_BLOCK_BYTES if self.is_local else _BLOCK_BYTES
@@ -109,6 +112,15 @@ class _AzureStore(_ArrowStore):
 
     _elapsed_time_ns = 0
     """A modification time whose second has ended on the server."""
+
+    def _fetch_entries(self, selector: fs.FileSelector) -> list[fs.FileInfo]:
+        """Arrow takes an error document with status 200 for the last page, so one listing is never trusted.
+
+        If the second lacks an entry of the first, it was cut or the entry was deleted, and a third replaces it.
+        """
+        first_paths = {entry.path for entry in super()._fetch_entries(selector)}
+        entries = super()._fetch_entries(selector)
+        return entries if first_paths <= {entry.path for entry in entries} else super()._fetch_entries(selector)
 
     def _wait_for_final_versions(self, entries: list[fs.FileInfo]) -> None:
         """The server has stated each time, so its second ends within one more, whatever the local clock says."""
