@@ -93,3 +93,14 @@ def test_model_of_a_csv_file_with_decimal_commas_scores_integers(tmp_path):
     model = train_model(csv_path, ids=("ad",), id_l2=1e-3)
     losses = compute_loss(model, path), compute_loss(model, csv_path)
     check_expectation(losses[0] == pytest.approx(losses[1], rel=1e-6), losses)
+
+
+def test_text_ids_with_the_bytes_of_float_spellings_train(tmp_path):
+    frame = create_rows([*range(6), None]).to_pandas()
+    WRITERS["decimal_comma"](frame, float_path := tmp_path / "floats.csv")
+    rows = create_rows([*(f"{index},0" for index in range(6)), None])
+    WRITERS["decimal_comma"](rows.to_pandas(), text_path := tmp_path / "texts.csv")
+    assert text_path.read_bytes() == float_path.read_bytes()
+    pq.write_table(rows, path := tmp_path / "rows.parquet")
+    model, expected_model = (train_model(item, ids=("ad",), id_l2=1e-3) for item in (text_path, path))
+    assert compute_loss(model, path) == pytest.approx(compute_loss(expected_model, path), rel=1e-6)

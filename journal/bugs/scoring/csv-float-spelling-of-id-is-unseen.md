@@ -9,6 +9,11 @@
 - **Open:** Arrow omits trailing zeros, so its `2.3456789e+10` cannot be told from a rounded id, and stays unseen. `test_id_whose_trailing_zeros_arrow_omits_is_found` is an expected failure.
 - **Test:** `tests/ids/test_float_spellings.py`.
 - **Cost:** One pattern match for each id cell of a scored CSV file, and a pass through Python for a column with such cells. Not measured. For a model of text ids, the unseen CSV cell `3,0` can now match `3`.
-- **Open, not tried:** Training still hashes the text, so a model of such a file scores the integers as unseen, and so do the gate and `served_evaluation` for a field that the retrain shares.
+- **Open in training:** Training still hashes the text, so a model of such a file scores the integers as unseen, and so do the gate and `served_evaluation` for a field that the retrain shares.
   Other keys in training would need a new `id_type`. `test_model_of_a_csv_file_with_decimal_commas_scores_integers` is an expected failure.
   So is the decimal comma's case of `test_served_evaluation_scores_the_float_spelling_of_an_integer_id` in `tests/ids/test_known_issues.py`.
+- **Failed attempt in training:** The reader refused a column whose cells were all such spellings, and named the remedy. That stopped both wrong models, whose log-loss on the integers was 0.687 instead of 0.475.
+  It also refused the text ids `12,0` and `13,0`, even beside a file with `12,1`, and one `NA` among the floats disabled it.
+- **Proof:** With a decimal comma, pandas writes the float 12.0 and the text `12,0` as the same bytes. So training cannot refuse or convert one and keep the other.
+  An exponent form is also a valid text id. Looking up an unseen integer under those spellings would change the scores of stored models.
+  `test_text_ids_with_the_bytes_of_float_spellings_train` asserts the equal bytes, and that the text ids train.
