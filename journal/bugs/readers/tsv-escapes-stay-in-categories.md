@@ -16,3 +16,21 @@
 - **Cost:** A plain TSV file whose only backslashes are such, as in `C:\temp` or `C:\temp\files`, needs `--escapes none`. A TSV file with a backslash other than `\N` is scanned once more; not measured.
   A model that was trained on the escaped texts must be trained again. With `escapes = "all"` and no other `delimiter`, the leader reads the header of each CSV file.
   Beside workers of release 0.5.0, it also refuses TSV files without such escapes, and without a root any files. A leader of that release makes no such check.
+
+## Open: nodes of release 0.5.0
+
+A cluster with two workers trained on 40 TSV files with `men\'s`:
+
+| Leader | Workers | `escapes = "all"` | Without the option |
+|---|---|---|---|
+| Current | One of each release | Fails | Fails |
+| Current | Both 0.5.0 | Fails | Published with the escape |
+| 0.5.0 | One of each release | Published with both spellings as categories | Fails |
+| 0.5.0 | Both 0.5.0 | Published with the escape | Published with the escape |
+
+- **Proof for a leader of 0.5.0:** In the last row, no code of this release runs. In the third, only the current worker's does, and it decodes its own rows correctly.
+  That leader does not tell it the other workers' release, so it could only refuse in every case, also when all workers are upgraded and the model is right.
+- **Failed attempt for a current leader:** It also reported a conflict without the option. That refused the escaped file, and equally a TSV file without any backslash,
+  so it would stop every default TSV retrain during an upgrade. Only the workers read all cells, and those of 0.5.0 report no escapes.
+- **Test:** `test_tsv_escape_without_the_option_is_a_conflict` in `tests/nodes/coordinator/test_mixed_release_requests.py` is an expected failure.
+  The changelog's upgrade steps say what to avoid.

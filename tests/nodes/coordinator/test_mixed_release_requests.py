@@ -181,3 +181,15 @@ async def test_stated_escapes_are_a_conflict_if_any_file_may_have_tabs(
     listing = list_window(SnapshotSettings(root=str(tmp_path)), spec)
     files = Mock(listing=listing if has_files else None, locate_file=partial(locate_file, listing.location))
     assert bool(await release_conflicts.find_release_conflict(spec, files)) == expected
+
+
+@expect_known_issue("the leader reads no cells, and a worker of release 0.5.0 reports no escapes")
+async def test_tsv_escape_without_the_option_is_a_conflict(tmp_path):
+    (directory := tmp_path / "hour-1").mkdir()
+    (directory / "a.tsv").write_text("site\tlabel\n" + "kids\t0\n" * 1000 + "men\\'s\t1\n")
+    (directory / "_SUCCESS").touch()
+    spec = RetrainSpec(snapshot="hour-1", manifest=[], settings=TrainingSettings(categorical=("site",)))
+    listing = list_window(SnapshotSettings(root=str(tmp_path)), spec)
+    files = Mock(listing=listing, locate_file=partial(locate_file, listing.location))
+    conflict = await release_conflicts.find_release_conflict(spec, files, has_old_workers=True)
+    check_expectation(conflict, conflict)
