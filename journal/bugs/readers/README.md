@@ -7,6 +7,7 @@
 - [`--ids` refused a UUID column that PyIceberg or `pyarrow` wrote](arrow-uuid-ids-refused.md)
 - [Feather files of Arrow 0.17 with a list column were refused](arrow-v4-vector-column-is-refused.md)
 - [Backslashes vanished from unquoted categories](backslash-is-removed-from-unquoted-category.md)
+- [An error document with status 200 ended an Azure listing (partly open)](azure-error-document-ends-listing.md)
 - [`\N` was read as 0 beside an escaped quote](backslash-null-marker-read-as-zero.md)
 - [Shards named `base_2025` and `base_2026` were refused](bases-named-by-year-are-refused.md)
 - [A categorical column of ids exceeded the memory limit, and was not refused (partly open)](categorical-column-of-ids-never-finishes.md)
@@ -92,7 +93,7 @@
 - [A pattern did not match a table's added column if `where` used it](pattern-misses-added-column-of-where.md)
 - [`where` compared a promoted float in float32](promoted-float-is-compared-in-float32.md)
 - [A Puffin file was decoded once for each of its deletion vectors](puffin-file-is-decoded-for-each-vector.md)
-- [One flipped bit in a Puffin footer brings deleted rows back (open)](puffin-footer-bit-restores-deleted-rows.md)
+- [One flipped bit in a Puffin footer brought deleted rows back](puffin-footer-bit-restores-deleted-rows.md)
 - [`train` refused a rare identifier as the float32 form of a frequent one](rare-float64-id-is-refused-as-float32.md)
 - [A renamed Iceberg partition column was null in files that do not store it](renamed-partition-column-is-null.md)
 - [After an Iceberg partition field was renamed, no partition could be trained](renamed-partition-field-blocks-table.md)
@@ -125,6 +126,7 @@
 - [An unpadded clock time selected every row](unpadded-clock-literal-selects-all-rows.md)
 - [A partition that was submitted as `hour=4` lost its verdict and its sampling rate](unpadded-hour-loses-its-verdict-and-rate.md)
 - [With `--missing indicator`, a column that no sampled file had made its files invalid](unsampled-column-invalidates-its-files.md)
+- [`IS NULL` on a Delta `variant` column selected every row](variant-column-is-null-in-where.md)
 - [An unused `variant` column made an Iceberg table unreadable (open through a catalog)](variant-column-blocks-iceberg-table.md)
 - [The vector columns `V` and `v` had to have one length](vector-names-differ-in-case.md)
 - [Longer vectors were trained on and scored by position](vectors-of-another-length-are-accepted.md)
