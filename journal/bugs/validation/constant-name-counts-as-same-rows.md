@@ -17,4 +17,17 @@ Giving a correction of the same time another key kept its first version's click 
 **Cost.** Each version on workers' disks stores a few bytes for each shard. The first hour after the upgrade still counts as the same rows, because release 0.5.0 stored no hashes.
 
 **Still open.** Without a logical time, the worse id model still passes. `find_ambiguous_ages` counts the hour as a possible correction, so the model in service is still charged its optimism.
-Nothing further was tried. `test_worse_id_model_of_new_rows_under_a_constant_name_is_rejected`, in the same file, is an expected failure for that case.
+With the files in a root, a model that was 5.5% worse passed too, so the cause is [the rule for names without a time](gate-rejects-correction-of-id-model.md), and not the workers' disks.
+`test_worse_id_model_of_new_rows_under_a_constant_name_is_rejected`, in the same file, is an expected failure for that case.
+
+**Failed attempt for that case.** The hour counted as a possible correction only if `has_trained_rows` found the served model's rows in it.
+On real processes, with 60,000 rows and 3,000 ids in a root, that rejected the worse model, but also corrections that pass without it. None of those changed the loss on new rows by over 0.1%.
+
+| Second version of `latest` | Ids and one numeric feature | Ids alone |
+|---|---|---|
+| New rows, and a model that is 5% worse | Rejected | Rejected |
+| New rows | Passed | Passed |
+| Late clicks in 0.5% of the rows | Passed | **Rejected** |
+| 1% or 5% of the rows removed, or 5% added | **Rejected** | **Rejected** |
+
+One mean, or the click rate, identifies only nearly equal rows. A sketch of the rows' hashes could measure the overlap, but no model stores one.
