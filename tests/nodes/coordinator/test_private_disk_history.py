@@ -293,3 +293,15 @@ def test_worse_id_model_of_new_rows_under_a_constant_name_is_rejected(site, has_
             states.append(client.wait_for_retrain(retrain_id, timeout_seconds=120).state)
     assert states in (["published", "rejected"], ["published", "published"])
     check_expectation(states[1] == "rejected", states)
+
+
+def test_recurring_name_takes_a_shard_that_is_rewritten_with_equal_bytes(site):
+    static_columns = build_columns(100, seed=0)
+    with site.run_cluster() as client:
+        for hour in 5, 29:
+            write_columns(site.directory / SHARDS[1] / "hour-05" / SHARDS[1] / "part-0.parquet", static_columns)
+            site.write_snapshot("hour-05", hour, has_manifest=True, rewritten_shards=SHARDS[:1])
+            retrain_id = client.submit_retrain("hour-05", minimum_coverage=1, **select_hour(hour))
+            for status in client.follow_retrain(retrain_id, timeout_seconds=120):
+                assert "earlier due time" not in status.reason
+            assert client.get_model(status.version).row_count == ROW_COUNT + hour + 100
