@@ -33,5 +33,5 @@
 - [One committed file hid all staged files with UUID names](uuid-names-hide-staged-files.md)
 - [A window of a whole cycle records the next period's files as the previous cycle's](window-claims-files-of-next-period.md)
 - [With recurring names, a window takes the previous day's files of a missed hour](window-takes-files-of-previous-cycle.md)
-- [On workers' disks, a returning shard or a window takes the next period's files (open)](workers-disks-supply-next-period.md)
+- [On workers' disks, a returning shard or a window takes the next period's files (partly open)](workers-disks-supply-next-period.md)
 - [A sibling `dt=0000-00-00` fails every window](zero-date-refuses-window.md)

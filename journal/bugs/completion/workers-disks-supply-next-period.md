@@ -1,13 +1,18 @@
-# On workers' disks, a returning shard or a window takes the next period's files (open)
+# On workers' disks, a returning shard or a window takes the next period's files (partly open)
 
 **Found by** a model that wrote none of the code, testing [the fix for the next cycle's files](next-period-counts-as-correction.md). The first period's files were backdated, so it takes a late replay or a short cycle.
 
 **Symptom.** A worker was absent in a retrain of `hour-%H`, and returned with the next period's files. The follow-up published them, and the next period was then published without that shard, at 95%.
 Separately, a window of a whole cycle took the next period's files as its oldest hour. With the files in the root, the follow-up waits.
 
-**Cause.** `ShardRegistry.is_next_cycle` needs an earlier registration of the same shard, and applies only to the newest snapshot.
+**Cause.** `ShardRegistry.is_next_cycle` needed an earlier registration of the same shard, and applies only to the newest snapshot.
 
-**Not tried.** Comparing with the other shards' `write_time_ns`, which shows that the retrain is no replay, and applying the rule to older snapshots.
+**Fix.** A shard without a registration is compared with the newest `write_time_ns` of the snapshot's other registrations, which shows that the retrain is no replay.
+On real processes, the follow-up then published nothing, and the next period had every shard. If no shard has been registered, the files look like those of a replay, and pass.
 
-**Tests.** `test_first_listing_of_a_shard_does_not_add_the_files_of_the_next_period` and `test_window_of_a_whole_cycle_skips_the_files_of_the_next_period`
-in `tests/nodes/coordinator/test_private_disk_cycles.py` are expected failures.
+**Still open.** The window. Applying the rule to older snapshots made it train on the right rows in one run, but is not included.
+
+**Tests.** `test_first_listing_of_a_shard_adds_the_files_of_the_next_period_only_on_request` and `test_first_listing_of_a_late_shard_adds_its_files`
+in `tests/nodes/coordinator/test_private_disk_cycles.py`. `test_window_of_a_whole_cycle_skips_the_files_of_the_next_period` there is an expected failure.
+
+**Cost.** A shard whose own files are written a whole cycle late, after the request, is missing data until the retrain is submitted again.

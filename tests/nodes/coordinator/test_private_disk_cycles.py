@@ -101,18 +101,32 @@ def run_both_shards(directory, *init_options):
     return run_deployment(directory, ["--shard=east", "--shard=west", "--max-shard-rows=2000", *init_options], workers)
 
 
-@expect_known_issue("only a shard's own earlier registration shows that the retrain is no replay")
-def test_first_listing_of_a_shard_does_not_add_the_files_of_the_next_period(tmp_path):
-    logical_time = int(time.time()) - 25 * HOUR_SECONDS
-    write_shard(tmp_path, format_hour(logical_time), "east", 1000, logical_time + HOUR_SECONDS)
-    with run_both_shards(tmp_path) as client:
+@contextlib.contextmanager
+def run_retrain_with_late_shard(directory, period_age_hours, write_age_hours):
+    """`east` is registered with 1,000 rows before `west` gets its first 1,500."""
+    logical_time = int(time.time()) - period_age_hours * HOUR_SECONDS
+    write_shard(directory, format_hour(logical_time), "east", 1000, time.time() - write_age_hours * HOUR_SECONDS)
+    with run_both_shards(directory) as client:
         retrain_id = submit_hour(client, logical_time)
         wait_until(lambda: "coverage is 33.3%" in client.get_retrain(retrain_id).reason)
-        write_shard(tmp_path, format_hour(logical_time), "west", 1500, time.time())
+        write_shard(directory, format_hour(logical_time), "west", 1500, time.time())
+        yield client, retrain_id, logical_time
+
+
+def test_first_listing_of_a_shard_adds_the_files_of_the_next_period_only_on_request(tmp_path):
+    with run_retrain_with_late_shard(tmp_path, 25, 24) as (client, retrain_id, logical_time):
         for status in client.follow_retrain(retrain_id, timeout_seconds=120):
             if "next period began" in status.reason:
-                return
-        check_expectation(False, wait_for_row_count(client, retrain_id))
+                break
+        assert status.state == "delayed", status
+        assert submit_hour(client, logical_time) == retrain_id
+        assert wait_for_row_count(client, retrain_id) == 2500
+
+
+@pytest.mark.parametrize(("period_age_hours", "write_age_hours"), [(2, 1), (200, 1)], ids=["same_cycle", "replay"])
+def test_first_listing_of_a_late_shard_adds_its_files(tmp_path, period_age_hours, write_age_hours):
+    with run_retrain_with_late_shard(tmp_path, period_age_hours, write_age_hours) as (client, retrain_id, _):
+        assert wait_for_row_count(client, retrain_id) == 2500
 
 
 @expect_known_issue("only the newest snapshot's listings are compared with the name's next period")

@@ -79,12 +79,17 @@ class ShardRegistry:
         return "the marker" if is_early or marker_key in keys else None
 
     def is_next_cycle(self, shard: str, write_time_ns: int) -> bool:
-        """Return whether files of `write_time_ns` are no correction. A request after the rewrite declares it one."""
+        """Return whether files of `write_time_ns` are no correction. A request after the rewrite declares it one.
+
+        A shard without a registration is compared with the newest `write_time_ns` of the other shards.
+        """
         cycle, old = self.context.requested_cycle, self.registrations.get(shard)
-        if not (cycle and old and cycle.snapshot == self._catalog.snapshot):
+        if not (cycle and cycle.snapshot == self._catalog.snapshot and write_time_ns / 1e9 > cycle.requested_at):
             return False
-        return write_time_ns / 1e9 > cycle.requested_at and is_rewritten_in_later_cycle(
-            cycle.pattern, cycle.snapshot, cycle.logical_time, old.write_time_ns, write_time_ns
+        compared = [old] if old else self.registrations.values()
+        recorded_time_ns = max((item.write_time_ns for item in compared), default=0)
+        return is_rewritten_in_later_cycle(
+            cycle.pattern, cycle.snapshot, cycle.logical_time, recorded_time_ns, write_time_ns
         )
 
     def record_listing(
