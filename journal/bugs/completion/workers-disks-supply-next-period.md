@@ -10,7 +10,11 @@ Separately, a window of a whole cycle took the next period's files as its oldest
 **Fix.** A shard without a registration is compared with the newest `write_time_ns` of the snapshot's other registrations, which shows that the retrain is no replay.
 On real processes, the follow-up then published nothing, and the next period had every shard. If no shard has been registered, the files look like those of a replay, and pass.
 
-**Still open.** The window. Applying the rule to older snapshots made it train on the right rows in one run, but is not included.
+**Still open.** The window.
+
+**Failed attempt for the window.** The same rule rejected the rewritten shards of each older snapshot. With both shards rewritten, the window skipped that hour, and it still took a correction of the same cycle.
+With one of two rewritten, a retrain with `minimum_coverage = 1` was still delayed after 120 s, at 60.4%, and its reason advised a repeated request, which that rule ignored for older snapshots.
+Why the window did not skip the hour was not determined.
 
 **Tests.** `test_first_listing_of_a_shard_adds_the_files_of_the_next_period_only_on_request` and `test_first_listing_of_a_late_shard_adds_its_files`
 in `tests/nodes/coordinator/test_private_disk_cycles.py`. `test_window_of_a_whole_cycle_skips_the_files_of_the_next_period` there is an expected failure.
