@@ -19,9 +19,11 @@ modification times and requests. The manual promises a new attempt in the first 
 **Failed attempt.** Every rewrite after the request counted as the next cycle's. With a writer of `latest` that corrected its files once during each retrain,
 0 of 12 times were published, instead of 12.
 
-**Open.** A request counts as following a rewrite whose modification times precede it, even if the files arrive later, as from a copy that keeps those times.
-`test_rewrite_that_is_dated_before_the_request_is_taken_only_in_its_own_cycle` is an expected failure for that.
-Comparing the request with the files' change times made that test pass without a root, but is not included. A root's summaries store no change times.
+**Copies that keep modification times.** A request counted as following a rewrite whose modification times preceded it, even if the files arrived later.
+On workers' disks, the request is now compared with the files' change times too (`test_rewrite_that_is_dated_before_the_request_is_taken_only_in_its_own_cycle`).
+A `chmod` between such a correction's request and its listing therefore needs another request.
+
+**Open, untried.** The same in a root, whose summaries store no change times. `test_unfinished_retrain_leaves_a_rewrite_that_is_dated_before_the_request` is an expected failure for that.
 
 **Tests.** Those from `test_unfinished_retrain_leaves_the_next_periods_files_to_their_time` on, in `tests/nodes/coordinator/test_recurring_files.py`, where
 `test_unfinished_retrain_does_not_publish_an_early_rewrite` and `test_window_of_a_whole_cycle_skips_an_early_rewrite` are expected failures. Without a root, `tests/nodes/coordinator/test_private_disk_cycles.py`.

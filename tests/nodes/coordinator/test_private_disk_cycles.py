@@ -60,7 +60,7 @@ def test_unfinished_retrain_takes_a_correction(tmp_path, period_age_hours, write
 
 @pytest.mark.parametrize(
     ("rewrite_age_hours", "is_correction"),
-    [(198, True), pytest.param(175, False, marks=expect_known_issue("the request counts as following the rewrite"))],
+    [(198, True), (175, False)],
     ids=["same_cycle", "next_cycle"],
 )
 def test_rewrite_that_is_dated_before_the_request_is_taken_only_in_its_own_cycle(
@@ -73,7 +73,7 @@ def test_rewrite_that_is_dated_before_the_request_is_taken_only_in_its_own_cycle
                 break
         assert status.state == "published" or "next period began" in status.reason, status
         row_count = client.get_model(status.version).row_count if status.state == "published" else None
-    check_expectation(row_count == (2500 if is_correction else None), (status.state, row_count))
+    assert row_count == (2500 if is_correction else None), status
 
 
 @pytest.mark.parametrize("allow_older", [False, True])

@@ -360,3 +360,13 @@ async def test_old_optional_marker_completes_no_half_written_cycle(tmp_path):
     pipeline.write_files(1, markers=())
     (tmp_path / "east/latest/_temporary").mkdir()
     assert not await pipeline.is_published(1)
+
+
+@expect_known_issue("a root's summaries store no change times, so the request counts as following the rewrite")
+async def test_unfinished_retrain_leaves_a_rewrite_that_is_dated_before_the_request(pipeline):
+    pipeline.leader.now = compute_unix_time(200)
+    pipeline.write_files(5, time=compute_unix_time(6))
+    await pipeline.leader.submit_request(format_name(pipeline.pattern, 5), 5)
+    assert pipeline.leader.state.list_running()
+    pipeline.write_files(29, time=compute_unix_time(30))
+    check_expectation(await pipeline.leader.publish_windows() == [], "the next period's files were published")

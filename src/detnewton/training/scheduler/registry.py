@@ -78,13 +78,15 @@ class ShardRegistry:
         is_early = is_written_before(marker_time_ns, self.context.earliest_write_times.get(snapshot, 0))
         return "the marker" if is_early or marker_key in keys else None
 
-    def is_next_cycle(self, shard: str, write_time_ns: int) -> bool:
+    def is_next_cycle(self, shard: str, write_time_ns: int, files: list[FileEntry]) -> bool:
         """Return whether files of `write_time_ns` are no correction. A request after the rewrite declares it one.
 
         A shard without a registration is compared with the newest `write_time_ns` of the other shards.
+        A copy can keep the modification times of `files`, so their change times show when they arrived.
         """
         cycle, old = self.context.requested_cycle, self.registrations.get(shard)
-        if not (cycle and cycle.snapshot == self._catalog.snapshot and write_time_ns / 1e9 > cycle.requested_at):
+        arrival_time_ns = max([write_time_ns, *(file.change_time_ns for file in files)])
+        if not (cycle and cycle.snapshot == self._catalog.snapshot and arrival_time_ns / 1e9 > cycle.requested_at):
             return False
         compared = [old] if old else self.registrations.values()
         recorded_time_ns = max((item.write_time_ns for item in compared), default=0)

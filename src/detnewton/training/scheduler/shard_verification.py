@@ -144,7 +144,7 @@ class ShardVerifier:
             name, designated.files, designated.listing_digest, designated.marker_key, designated.marker_time_ns
         )
         write_time_ns = find_write_time(designated.files, designated.marker_time_ns) if designated else 0
-        if designated and registry.is_next_cycle(name, write_time_ns):
+        if designated and registry.is_next_cycle(name, write_time_ns, designated.files):
             cause = (
                 f"shard {name!r} was rewritten on worker {designated.worker.name!r} after its snapshot name's next "
                 "period began; if that is a correction, submit the retrain again"
