@@ -34,3 +34,4 @@
 - [The worker pool on 24 machines](pool-on-real-machines.md)
 - [An id model on 100 machines](full-size-ids.md)
 - [16 million ids through throttled relays, and 48 hours beyond memory](id-relays-and-48-hours.md)
+- [The long checks after the bug fixes](checks-after-fixes.md)

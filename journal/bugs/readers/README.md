@@ -6,8 +6,8 @@
 - [Any site read the Iceberg files that predate `site_partition`](any-site-reads-files-before-the-site-key.md)
 - [`--ids` refused a UUID column that PyIceberg or `pyarrow` wrote](arrow-uuid-ids-refused.md)
 - [Feather files of Arrow 0.17 with a list column were refused](arrow-v4-vector-column-is-refused.md)
-- [Backslashes vanished from unquoted categories](backslash-is-removed-from-unquoted-category.md)
 - [An error document with status 200 ended an Azure listing (partly open)](azure-error-document-ends-listing.md)
+- [Backslashes vanished from unquoted categories](backslash-is-removed-from-unquoted-category.md)
 - [`\N` was read as 0 beside an escaped quote](backslash-null-marker-read-as-zero.md)
 - [Shards named `base_2025` and `base_2026` were refused](bases-named-by-year-are-refused.md)
 - [A categorical column of ids exceeded the memory limit, and was not refused (partly open)](categorical-column-of-ids-never-finishes.md)
@@ -32,6 +32,7 @@
 - [A deleted row defined a vector column's length](deleted-row-defines-a-vectors-length.md)
 - [A deleted row made a file with string views unreadable](deleted-row-refuses-views.md)
 - [A partition whose rows were all deleted completed the earlier hours](deleted-rows-complete-an-open-hour.md)
+- [An array of `variant` values in a Delta table is refused (open)](delta-array-of-variants-is-refused.md)
 - [Delta's column mapping mode `name` was matched by field id](delta-mode-name-is-matched-by-field-id.md)
 - [A Delta table with a Spark ML vector column could not be opened](delta-table-with-spark-vectors-is-refused.md)
 - [One Delta timestamp partition was several segments and categories](delta-timestamp-key-is-split-by-spelling.md)
@@ -41,6 +42,7 @@
 - [Two CSV columns of letters compared F equal to N](distinct-letters-compare-equal.md)
 - [Minutes after a point were read as a fraction of a second](dotted-minutes-are-read-as-fraction.md)
 - [Dropping an Iceberg partition field made its column null in files that do not store it](dropped-partition-field-makes-column-null.md)
+- [An empty Iceberg deletion vector makes its table unreadable (open)](empty-iceberg-vector-blocks-table.md)
 - [The directory `KEY=` was a null](empty-partition-text-is-null.md)
 - [One row with an empty region failed its snapshot](empty-region-fails-snapshot.md)
 - [A shard without rows was refused for its columns](empty-shard-is-refused.md)
@@ -126,8 +128,8 @@
 - [An unpadded clock time selected every row](unpadded-clock-literal-selects-all-rows.md)
 - [A partition that was submitted as `hour=4` lost its verdict and its sampling rate](unpadded-hour-loses-its-verdict-and-rate.md)
 - [With `--missing indicator`, a column that no sampled file had made its files invalid](unsampled-column-invalidates-its-files.md)
-- [`IS NULL` on a Delta `variant` column selected every row](variant-column-is-null-in-where.md)
 - [An unused `variant` column made an Iceberg table unreadable (open through a catalog)](variant-column-blocks-iceberg-table.md)
+- [`IS NULL` on a Delta `variant` column selected every row](variant-column-is-null-in-where.md)
 - [The vector columns `V` and `v` had to have one length](vector-names-differ-in-case.md)
 - [Longer vectors were trained on and scored by position](vectors-of-another-length-are-accepted.md)
 - [The categories `1.1` and `1.10` merged if they were in different files](version-strings-merge.md)

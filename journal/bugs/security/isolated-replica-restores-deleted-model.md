@@ -1,4 +1,4 @@
-# `allow_unconfirmed` returned a model whose deletion was confirmed
+# `allow_unconfirmed` returned a model whose deletion was confirmed (partly open)
 
 **Found by** a model that wrote none of the code, testing clients.
 
@@ -10,7 +10,8 @@
 
 **Failed attempt.** The first fix accepted a version above the client's. A client that held version 5 then returned the isolated replica's deleted version 9.
 
-A new client still returned it if the isolated replica was its first URL, because it compared the quorum's answer with the version that it had held before that request. It now uses the one that it has just received.
+**Still open.** A new client returns it, as unconfirmed, if the isolated replica answers first. Comparing the quorum's empty answer with the version just received failed: an answer that preceded
+the first publication then counted as a deletion, and ended `follow_models`. That was undone, and `test_new_client_drops_an_isolated_replicas_model_that_the_quorum_has_deleted` is an expected failure.
 
 **Test.** `test_isolated_replica_does_not_restore_a_model_whose_deletion_was_confirmed` in `tests/client/test_confirmation.py`.
 

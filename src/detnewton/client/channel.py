@@ -152,7 +152,7 @@ class ChannelReader:
         seen_version = self.get_seen_version()
         for response in self._pool.iterate_responses(self._path, self._build_query(max(seen_version - 1, 0))):
             if response.status == HTTPStatus.NO_CONTENT:
-                if seen_version := self.get_seen_version():  # An isolated replica may have answered first.
+                if seen_version:
                     error = self._record_withdrawal(seen_version)
                     if self._cache:
                         raise error

@@ -312,9 +312,9 @@ def test_delta_table_in_azure(tmp_path):
         assert_optimum(train_model(bucket.format_uri("table/hour=2")), create_rows(2, 1))
 
 
-def write_puffin_file(path, table, data_path=None):
+def write_puffin_file(path, table, data_path=None, rows=DELETED_ROWS):
     [task] = table.scan().plan_files()
-    bitmap = struct.pack("<i", 1681511377) + BitMap64(DELETED_ROWS.tolist()).serialize()
+    bitmap = struct.pack("<i", 1681511377) + BitMap64(rows.tolist()).serialize()
     content = struct.pack(">i", len(bitmap)) + bitmap + struct.pack(">I", zlib.crc32(bitmap))
     blob = {"type": "deletion-vector-v1", "fields": [], "snapshot-id": -1, "sequence-number": -1, "offset": 4}
     blob |= {"length": len(content), "properties": {"referenced-data-file": data_path or task.file.file_path}}
@@ -329,6 +329,15 @@ def test_iceberg_deletion_vector(tmp_path):
     add_delete_file(table, path, DataFileContent.POSITION_DELETES)
     [file] = find_current_files(table.metadata_location)
     assert file.metadata.deleted_rows == encode_deleted_rows(DELETED_ROWS)
+
+
+@pytest.mark.xfail(reason="PyIceberg cannot convert an empty vector", raises=DetnewtonError, strict=True)
+def test_empty_iceberg_deletion_vector_deletes_no_row(tmp_path):
+    (table := create_iceberg_table(tmp_path)).append(ROWS)
+    write_puffin_file(path := tmp_path / "a.puffin", table, rows=DELETED_ROWS[:0])
+    add_delete_file(table, path, DataFileContent.POSITION_DELETES, record_count=0)
+    [file] = find_current_files(table.metadata_location)
+    assert file.metadata.deleted_rows == encode_deleted_rows(DELETED_ROWS[:0])
 
 
 def test_flipped_bit_in_an_iceberg_deletion_vector_is_refused(tmp_path):

@@ -49,20 +49,36 @@ def test_table_with_a_variant_column_opens_through_its_catalog(tmp_path, monkeyp
         raise
 
 
-@pytest.mark.parametrize("is_nested", [False, True])
-def test_delta_variant_column_is_ignored_and_not_read_as_null(tmp_path, is_nested):
-    cell = {"metadata": b"\x01\x00\x00", "value": b"\x0c\x01"}
-    cells = [{"item": cell} if is_nested else cell, None]
-    write_deltalake(tmp_path, ROWS.append_column("payload", pa.array(cells[index % 2] for index in range(len(ROWS)))))
-    commit_path = tmp_path / f"_delta_log/{0:020d}.json"
+def write_delta_variants(directory, cell, set_variant_type):
+    """`set_variant_type` changes the schema's field of the column `payload`."""
+    write_deltalake(
+        directory, ROWS.append_column("payload", pa.array(None if i % 2 else cell for i in range(len(ROWS))))
+    )
+    commit_path = directory / f"_delta_log/{0:020d}.json"
     actions = {kind: item for line in commit_path.read_text().splitlines() for kind, item in json.loads(line).items()}
     schema = json.loads(actions["metaData"]["schemaString"])
-    field = schema["fields"][-1]
-    (field["type"]["fields"][0] if is_nested else field)["type"] = "variant"
+    set_variant_type(schema["fields"][-1])
     actions["metaData"]["schemaString"] = json.dumps(schema)
     actions["protocol"] = {"minReaderVersion": 3, "readerFeatures": ["variantType"]}
     commit_path.write_text("\n".join(json.dumps({kind: item}) for kind, item in actions.items()))
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_delta_variant_column_is_ignored_and_not_read_as_null(tmp_path, is_nested):
+    cell = {"metadata": b"\x01\x00\x00", "value": b"\x0c\x01"}
+    write_delta_variants(
+        tmp_path,
+        {"item": cell} if is_nested else cell,
+        lambda field: (field["type"]["fields"][0] if is_nested else field).update(type="variant"),
+    )
     assert_optimum(train_model(tmp_path, exclude=("hour",)), ROWS)
     for name in "payload", "payload.item":
         with pytest.raises(InputError, match="payload"):
             train_model(tmp_path, features=("x", "y"), where=f'"{name}" IS NULL')
+
+
+@pytest.mark.xfail(reason="only a variant column or a struct's field is omitted", raises=InputError, strict=True)
+def test_delta_array_of_variants_is_ignored(tmp_path):
+    cell = {"metadata": b"\x01\x00\x00", "value": b"\x0c\x01"}
+    write_delta_variants(tmp_path, [cell], lambda field: field["type"].update(elementType="variant"))
+    assert_optimum(train_model(tmp_path, exclude=("hour",)), ROWS)

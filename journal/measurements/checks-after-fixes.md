@@ -1,0 +1,13 @@
+# The long checks after the bug fixes
+
+All ran on one machine with 32 cores, which other tests shared.
+
+| Check | Commit | Result |
+|---|---|---|
+| `make faults`, seed 41, 8 jobs on 14 cores | `5eeca016` | 3,570 faults, no violation |
+| `--ids`, `--summaries` and `--models`, seed 42, each on two pools with 3 replicas | `67a7ee3c` | 262 faults each, no violation |
+| `--models --ids`, likewise | `67a7ee3c` | Both clusters fail with `drift rejection`: [the gate rejects better models](../bugs/validation/smaller-hour-of-drifting-ids-is-rejected.md) |
+| `make acceptance` | `7ac07743` | 340 faults, no violation |
+| An independent record of clients' requests, three runs each on 3 and 5 replicas | `7ac07743` | 164 faults, and every audit passed. Four runs reported that a follower served a pruned file, for at most 0.051 s of the documented 0.1 s |
+| The 129 reproductions of bugs that release 0.5.0 had fixed | `7ac07743` | All pass |
+| The 162 reproductions of bugs of release 0.5.0 | `62c03bc2` | 158 pass. Those of [moved replicas](../bugs/consensus/moved-replicas-never-form-quorum.md), [a corrupt database](../bugs/consensus/corrupt-database-beside-evicted-replica.md) and [frequent reverts](../bugs/control/frequent-reverts-starve-retrain.md) fail, and [one of a slow store](../bugs/workers/hashing-worker-is-excluded-as-silent.md) fails intermittently |
