@@ -11,3 +11,6 @@ All ran on one machine with 32 cores, which other tests shared.
 | An independent record of clients' requests, three runs each on 3 and 5 replicas | `7ac07743` | 164 faults, and every audit passed. Four runs reported that a follower served a pruned file, for at most 0.051 s of the documented 0.1 s |
 | The 129 reproductions of bugs that release 0.5.0 had fixed | `7ac07743` | All pass |
 | The 162 reproductions of bugs of release 0.5.0 | `62c03bc2` | 158 pass. Those of [moved replicas](../bugs/consensus/moved-replicas-never-form-quorum.md), [a corrupt database](../bugs/consensus/corrupt-database-beside-evicted-replica.md) and [frequent reverts](../bugs/control/frequent-reverts-starve-retrain.md) fail, and [one of a slow store](../bugs/workers/hashing-worker-is-excluded-as-silent.md) fails intermittently |
+| The same | `270c764a` | 158 pass. The first three fail again. In one that flips bits in followers' databases ten times, the replicas were not ready within 60 s; that was not traced, and five repetitions passed |
+| Their 136 controls, without those of hangs and memory, which [passed earlier](hangs-and-memory-recheck.md) | `7ac07743` | All pass |
+| 36 earlier cases of inputs, order, rows, snapshots and scoring | `7ac07743` | 35 pass. A window across the repeated hour of daylight saving time is [refused without a zone](../bugs/readers/window-omits-the-repeated-hour.md); release 0.5.0 omitted that hour |
