@@ -99,6 +99,8 @@ def test_leader_that_reaches_only_its_workers_saves_nothing_and_is_unready(tmp_p
 
 
 def test_reader_gets_no_older_version_from_a_replica_that_is_catching_up(tmp_path):
+    reads = []
+
     async def read_during_recovery(trial):
         trial.start_retrains()
         follower = scenarios.list_others(trial, await trial.clients.find_leader())[0]
@@ -112,9 +114,14 @@ def test_reader_gets_no_older_version_from_a_replica_that_is_catching_up(tmp_pat
                 status, body = await trial.clients.read_model(follower, "latest")
                 return status == 200 and json.loads(body)["version"]
 
-            assert await wait_until(read_version, f"{follower} serves a model") >= seen_version
+            reads.append((seen_version, await wait_until(read_version, f"{follower} serves a model")))
 
     run_passing_trial(tmp_path, read_during_recovery)
+    entries = Archive(tmp_path).read_entries()
+    assert len(reads) == 2
+    for seen_version, served_version in reads:
+        # A renewal takes the version after a publication, and `latest` stays at that publication.
+        assert served_version >= seen_version - entries[seen_version][0]["is_renewal"]
 
 
 def test_leader_frozen_before_its_commit_cannot_reuse_a_version(tmp_path):

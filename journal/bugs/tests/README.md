@@ -26,3 +26,4 @@
 - [The throttling proxy doubled the latency of a frame's first TLS record](throttling-proxy-doubles-first-record-latency.md)
 - [The breakpoint of the cancellation test stopped another commit](cancellation-breakpoint-stops-another-commit.md)
 - [A test corrupted a chunk that was sometimes still in memory](corrupted-chunk-stays-in-memory.md)
+- [A fault test expected a renewal's version in `latest`](catching-up-test-expects-renewal-in-latest.md)
