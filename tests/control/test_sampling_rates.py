@@ -418,8 +418,10 @@ def test_backtest_of_a_recreated_model_is_refused_if_the_deleted_one_had_another
     world = publish_rates(("a", 0, rate), ("a", 2, rate), **settings)
     world.apply(commands.DeleteModel("a", revision=world.state.revision))
     assert submit_rate(world, "a", 3, 1.0) and world.finish()
-    check_expectation((rates := select_backtest_rates(world, range(4), "a")) == expected, rates)
     assert select_backtest_rates(world, range(4), "b") == [1, 1, 1, 1]
+    rates = select_backtest_rates(world, range(4), "a")
+    assert rates in (expected, [None, None, None, 1])  # The known issue is a refusal, and never a wrong rate.
+    check_expectation(rates == expected, rates)
 
 
 @pytest.mark.parametrize(("hour", "is_refused"), [(10, True), (34, False)])
