@@ -244,3 +244,21 @@ def test_timeout_counts_from_the_start_of_each_wait(monkeypatch, wait_seconds, i
 def test_hour_is_not_incomplete_during_a_storage_outage():
     status = SimpleNamespace(state=RetrainState.PENDING, reason=f"{SNAPSHOT_WAIT_PREFIX}503 Service Unavailable")
     check_expectation(not backtest._is_incomplete(Mock(), status), status.reason)
+
+
+@pytest.mark.parametrize(
+    "state", ["connected", pytest.param("disconnected", marks=expect_known_issue("the wait has no timeout"))]
+)
+def test_hour_with_missing_files_is_cancelled_within_a_day(monkeypatch, state):
+    def follow_retrain(retrain_id, interval_seconds):
+        for clock.monotonic.return_value in range(0, 86_400, 600):
+            yield Mock(state=RetrainState.DELAYED, suspended_sites=[], progress=Mock(lacks_files=True))
+
+    clock, client = Mock(), Mock(follow_retrain=follow_retrain)
+    cluster, workers = client.get_status(), [Mock(state=ConnectionState(name)) for name in ("connected", state)]
+    cluster.workers = [worker for worker in workers if worker.state != "disconnected"]
+    cluster.disconnected_workers = [worker for worker in workers if worker.state == "disconnected"]
+    for name, value in ("time", clock), ("ProgressPrinter", Mock()), ("msgspec", Mock()):
+        monkeypatch.setattr(backtest, name, value)
+    status = backtest._run_on_cluster(client, "hour-0", 0)
+    check_expectation(client.cancel_retrain.called, status.state)

@@ -9,7 +9,7 @@ import pytest
 from scipy import sparse
 from scipy.special import expit
 
-from testing.id_problems import fit_problem, generate_problem
+from testing.id_problems import ExplicitObjective, fit_problem, generate_problem
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.retrains import retrain_hour
 from testing.tables import train_model
@@ -91,3 +91,25 @@ def test_served_evaluation_scores_the_float_spelling_of_an_integer_id(start_clus
     expected_loss = np.logaddexp(0, np.where(rows["label"], -margins, margins)).mean()
     loss = retrain_hour(cluster, 1, ids=["ad"]).served_evaluation.log_loss
     check_expectation(loss == pytest.approx(expected_loss, rel=1e-6), (loss, expected_loss))
+
+
+@pytest.mark.parametrize(
+    ("seed", "noise_scale", "max_offset", "weight_sigma"),
+    [
+        pytest.param(3, 0.3, 30, 3, marks=expect_known_issue("it needs about 70 rounds"), id="slow"),
+        pytest.param(
+            0, 0.01, 3, 1, marks=expect_known_issue("the optimum is reached, but not certified"), id="stalled"
+        ),
+    ],
+)
+def test_nearly_separable_rows_converge_with_a_tiny_l2(seed, noise_scale, max_offset, weight_sigma):
+    """A dense column leaks the label, the offsets have the wrong sign, and the weights are lognormal."""
+    problem, generator = generate_problem(2000, seed=seed, item_count=200), np.random.default_rng(seed)
+    signs = 2.0 * problem.labels - 1
+    problem.features[:, 1] = signs + noise_scale * generator.normal(size=len(signs))
+    problem.offsets = -max_offset * signs * generator.random(len(signs))
+    problem.weights = generator.lognormal(0, weight_sigma, len(signs))
+    fit = fit_problem(problem, l2=1e-9)
+    check_expectation(fit.updates[-1].dense.failure is None, fit.updates[-1].dense.failure)
+    objective = ExplicitObjective(problem, fit.updates[-1].state.id_l2, l2=1e-9)
+    assert objective.compute_value(point := objective.convert_fit(fit)) <= objective.find_optimum(point) * (1 + 1e-6)

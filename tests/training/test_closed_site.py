@@ -2,6 +2,7 @@
 
 import pytest
 
+from testing.known_issues import check_expectation, expect_known_issue
 from tests.training.site_simulation import (
     OWN_PATHS,
     POOLS,
@@ -31,3 +32,16 @@ def test_window_does_not_wait_for_a_closed_site_that_only_its_disks_define():
     workers = build_disk_workers(OWN_PATHS, down_workers=["north"])
     result = simulation.run_retrain(files, older=[older], workers=workers, timeout=30)
     assert "no worker has its files of site 'north'" in result.outcome.damaged_snapshots["hour-0"]
+
+
+@expect_known_issue("a new leader does not know which site has loaded the older snapshot's splits")
+def test_window_does_not_wait_for_a_closed_site_of_the_disks_after_a_failover():
+    simulation, oldest = SiteSimulation(), build_files(0, ROW_COUNTS, is_partitioned=False)
+    assert_published(simulation.run_retrain(oldest, workers=build_disk_workers(OWN_PATHS)))
+    older, files = (build_files(seed, {"east": 6000, "west": 6000}, is_partitioned=False) for seed in (1, 2))
+    workers = build_disk_workers(OWN_PATHS, down_workers=["north"])
+    assert_published(simulation.run_retrain(older, workers=workers, gate=False))
+    simulation._planner = None  # The next retrain has a new leader.
+    result = simulation.run_retrain(files, older=[older, oldest], workers=workers)
+    assert result.outcome.damaged_snapshots.keys() == {"hour-0"}
+    check_expectation(result.seconds <= 30, result.seconds)

@@ -16,8 +16,10 @@ from tests.training.elastic_pool import (
     PoolEvents,
     run_pool_retrain,
 )
+from tests.training.limits import check_limit, expect_exceeded_limit
 from tests.training.simulated_worker import MEMORY_PER_FILE_BYTE
 from tests.training.simulation import Simulation
+from tests.training.sized_files import assert_complete, create_files
 
 LOAD_SECONDS = SHARE_BYTES / BYTES_PER_SECOND
 LATE_SECONDS = 0.85 * LOAD_SECONDS
@@ -79,3 +81,20 @@ def test_the_first_allocation_states_the_final_share():
     Simulation().run_retrain(FILES, workers=WORKERS, faults=(events := PoolEvents()), timeout=1)
     assert len(events.allocations) >= WORKER_COUNT
     assert all(item.expected_byte_count == pytest.approx(SHARE_BYTES, rel=0.1) for item in events.allocations)
+
+
+@expect_exceeded_limit("a leaving worker hands over no loaded rows, so its successors read them again")
+def test_a_retrain_that_outlasts_the_notice_period_reads_each_split_about_once():
+    check_limit(count_reads(run_pool_retrain(PoolEvents(NAMES[:5], notice=LATE_SECONDS, end=LATE_SECONDS + 2))), 1.1)
+
+
+@pytest.mark.parametrize(
+    "join_seconds", [0, pytest.param(0.5, marks=expect_exceeded_limit("the splits are sized for the first worker"))]
+)
+def test_a_pool_that_grows_tenfold_is_used_evenly(join_seconds):
+    share_byte_count = 3.2e8
+    files = create_files([share_byte_count * WORKER_COUNT / 4] * 4)
+    simulation = Simulation(should_verify=False, has_slow_new_pages=False, row_group_byte_count=10**7)
+    result = simulation.run_retrain(files, workers=WORKERS, faults=PoolEvents(NAMES[1:], start=join_seconds))
+    assert_complete(result, files)
+    check_limit(max(result.count_read_bytes().values()) / share_byte_count, 1.3)

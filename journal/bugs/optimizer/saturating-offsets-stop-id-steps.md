@@ -22,3 +22,5 @@ Never shortening a step gave margins that were not finite.
 The same three, with `id_l2 = 1e-6`, were unconverged before and after.
 A model that wrote none of the code found one problem that now ends unconverged: it needs 58 rounds instead of 44, above the default `max_rounds` of 50. It has `l2 = 1e-9`, a dense column that leaks
 the label, offsets of the wrong sign and lognormal weights. With the default `l2` it takes 27 rounds instead of 31. No remedy was tried.
+`test_nearly_separable_rows_converge_with_a_tiny_l2` in `tests/ids/test_known_issues.py` is an expected failure for two such problems. One needs about 70 rounds.
+The other is unconverged after 200 at an independently measured gap of 1.2e-10, and the message advises subtracting an offset from a column whose values are near ±1.

@@ -13,3 +13,4 @@
 - **Test:** `test_file_outside_the_sampled_schemas_has_the_ids_of_the_others` and `test_type_of_an_older_snapshot_applies_to_the_window` in `tests/ids/test_window_types.py`.
 - **Cost:** Each retrain whose window has such an unsampled file loads the window twice. A mixed type has format version 6, and its fields start cold when the type changes.
   Text under `text_or_boolean` and `text_or_uuid` passes through Python once for each distinct cell. Time was not measured.
+  `test_first_load_has_the_id_type_of_every_file` in `tests/readers/test_repeated_reads.py` is an expected failure for the second load.

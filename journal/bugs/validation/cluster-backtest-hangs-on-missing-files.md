@@ -21,3 +21,4 @@ That of a root already did so; `test_hour_is_not_incomplete_during_a_storage_out
 
 **Tests.** In `tests/cli/test_backtest.py`: `test_cluster_skips_only_the_hour_that_lacks_a_file_of_its_manifest` and
 `test_timeout_counts_from_the_start_of_each_wait`. Two more show that an absent worker's hour is not skipped.
+`test_hour_with_missing_files_is_cancelled_within_a_day` is an expected failure for the wait without a timeout.

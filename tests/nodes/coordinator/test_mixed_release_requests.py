@@ -1,5 +1,6 @@
 """A leader neither stores nor sends a request that a node of release 0.5.0 cannot decode."""
 
+import threading
 from datetime import datetime
 from functools import partial
 from unittest.mock import Mock, patch
@@ -193,3 +194,21 @@ async def test_tsv_escape_without_the_option_is_a_conflict(tmp_path):
     files = Mock(listing=listing, locate_file=partial(locate_file, listing.location))
     conflict = await release_conflicts.find_release_conflict(spec, files, has_old_workers=True)
     check_expectation(conflict, conflict)
+
+
+@expect_known_issue("a search that has timed out counts as a conflict for a worker that connects later")
+async def test_quoted_time_is_no_conflict_for_a_column_of_text_whose_schemas_are_slow(tmp_path, monkeypatch):
+    write_columns(tmp_path / "hour-1/part.parquet", {"ts": ["2027-03-01"], "label": [1]})
+    (tmp_path / "hour-1/_SUCCESS").touch()
+    spec = RetrainSpec(snapshot="hour-1", manifest=[], settings=TrainingSettings(where="ts >= '2027-03-01T07-15'"))
+    listing = list_window(SnapshotSettings(root=str(tmp_path)), spec)
+    files = Mock(listing=listing, locate_file=partial(locate_file, listing.location))
+    monkeypatch.setattr(release_conflicts, "SCHEMA_TIMEOUT_SECONDS", 60)
+    assert await release_conflicts.find_release_conflict(spec, files) is None
+
+    is_released, open_table = threading.Event(), release_conflicts.open_table
+    monkeypatch.setattr(release_conflicts, "SCHEMA_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(release_conflicts, "open_table", lambda *values: is_released.wait() and open_table(*values))
+    conflict = await release_conflicts.find_release_conflict(spec, files)
+    is_released.set()
+    check_expectation(conflict is None, conflict)

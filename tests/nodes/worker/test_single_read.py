@@ -19,6 +19,7 @@ from detnewton.formats.splits import Split, SplitSize
 from detnewton.readers.stores import direct_io
 from detnewton.readers.stores.data_file import LocalInput
 from detnewton.training.scheduler.messages import FingerprintReport
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.shards import build_columns
 from testing.waiting import wait_until_async
 from tests.nodes.worker.leader import get_last_shards
@@ -216,3 +217,13 @@ async def test_sequential_fingerprint_takes_one_more_read_for_all_parts(start_wo
         assert not leader.get_answers()
     else:
         assert await count_read_bytes(leader) == pytest.approx(2 * entry.byte_count, rel=0.03)
+
+
+@expect_known_issue("the hash of format version 3 takes a read of its own")
+async def test_sequential_fingerprint_of_an_undivided_file_takes_no_further_read(start_worker, tmp_path):
+    (path, entry, hashes), leader = write_table(tmp_path), start_worker()
+    expected = f"{entry.byte_count}:{xxhash.xxh3_64_hexdigest(path.read_bytes())}"
+    await assign_listed_snapshot(leader)
+    allocate_parts(leader, entry, hashes._replace(fingerprint=expected, block_list=""), is_copy=False)
+    read_count = await count_read_bytes(leader) / entry.byte_count
+    check_expectation(read_count < 1.1, read_count)
