@@ -1,10 +1,11 @@
 """A client reports as confirmed only the model that the cluster publishes, whatever it has held or cached before."""
 
+import itertools
 import multiprocessing
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from email.utils import formatdate
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from unittest import mock
@@ -18,9 +19,9 @@ from detnewton import Client, Model
 from detnewton.api import UNCONFIRMED_HEADER
 from detnewton.client import NotFoundError, UnavailableError
 from detnewton.client.endpoint import Endpoint
+from detnewton.client.failover import _EndpointOrder
 from detnewton.files import write_atomically
 from detnewton.model.encoding import Encoding, IdColumn, IdField, InputColumn
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.models import build_model
 from testing.shards import write_shards
 from testing.waiting import wait_until
@@ -49,6 +50,7 @@ class ChannelHandler(BaseHTTPRequestHandler):
         if is_download := target.path.startswith("/v1/coefficients/"):
             replica.before_download()
         model, after = replica.model, parse_qs(target.query).get("after")
+        is_newer = model and model.version > int(after[0] if after else 0)
         if replica.statuses:
             self.send_content(replica.statuses.pop(), b"")
         elif replica.is_down:
@@ -59,7 +61,9 @@ class ChannelHandler(BaseHTTPRequestHandler):
         elif is_download:
             is_stored = model and target.path.endswith(model.ids.sha256)
             self.send_content(*((200, model.ids.get_table().content) if is_stored else (404, b"")))
-        elif model and model.version > int(after[0] if after else 0):
+        elif replica.is_isolated and not (is_newer and "allow_unconfirmed" in target.query):
+            self.send_content(503, b"")
+        elif is_newer:
             self.send_content(200, model.encode_json())
         else:
             self.send_content(204 if after else 404, b"")
@@ -71,7 +75,7 @@ class ChannelHandler(BaseHTTPRequestHandler):
     def send_content(self, status, body):
         replica = self.server
         lines = [f"HTTP/1.0 {status} Status", f"Date: {formatdate(usegmt=True)}", f"Content-Length: {len(body)}"]
-        lines += replica.extra_headers
+        lines += replica.extra_headers + [f"{UNCONFIRMED_HEADER}: true"] * replica.is_isolated
         if replica.has_version_header:
             lines.append(f"X-Detnewton-Channel-Version: {replica.model.version if replica.model else 0}")
         content = "\r\n".join([*lines, "", ""]).encode() + body
@@ -81,16 +85,29 @@ class ChannelHandler(BaseHTTPRequestHandler):
         pass
 
 
-@pytest.fixture
-def replica():
+@contextmanager
+def start_replica():
     with ThreadingHTTPServer(("127.0.0.1", 0), ChannelHandler) as server:
         server.model, server.is_down, server.has_version_header = build_id_model(5), False, True
         server.before_download, server.cut_offsets = lambda: None, []
-        server.statuses, server.extra_headers = [], []
+        server.statuses, server.extra_headers, server.is_isolated = [], [], False
         server.url = f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         yield server
         server.shutdown()
+
+
+@pytest.fixture
+def replica():
+    with start_replica() as server:
+        yield server
+
+
+@pytest.fixture
+def isolated_replica():
+    with start_replica() as server:
+        server.is_isolated = True
+        yield server
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -275,20 +292,69 @@ def test_isolated_replica_does_not_restore_a_model_whose_deletion_was_confirmed(
     assert client.get_model() == replica.model
 
 
-@expect_known_issue("the quorum's empty answer may precede the first publication")
-def test_new_client_drops_an_isolated_replicas_model_that_the_quorum_has_deleted(replica, monkeypatch):
-    deleted, send_request, isolated_url = replica.model, Endpoint.send_request, f"{replica.url}/isolated"
+def create_ordered_client(monkeypatch, request_order, poll_order):
+    """Return a client with `allow_unconfirmed` that tries the replicas in the given orders."""
+    orders = iter([[item.url for item in order] for order in (request_order, poll_order)])
 
-    def send_to_either_replica(endpoint, *arguments, **options):
-        is_isolated = endpoint.url == isolated_url
-        replica.model, replica.extra_headers = (deleted, [f"{UNCONFIRMED_HEADER}: true"]) if is_isolated else (None, [])
-        return send_request(endpoint, *arguments, **options)
+    def create_order(endpoints):
+        urls = next(orders)
+        return _EndpointOrder(sorted(endpoints, key=lambda endpoint: urls.index(endpoint.url)))
 
-    monkeypatch.setattr(Endpoint, "send_request", send_to_either_replica)
-    monkeypatch.setattr("detnewton.client.channel.download_coefficients", lambda *_, **__: None)
-    versions = []
-    for _ in range(50):
-        with suppress(NotFoundError):
-            client = Client([isolated_url, replica.url], TOKEN, timeout_seconds=0, allow_unconfirmed=True)
-            versions.append(client.get_model().version)
-    check_expectation(not versions, versions)
+    monkeypatch.setattr("detnewton.client.failover._EndpointOrder", create_order)
+    return Client([item.url for item in request_order], TOKEN, timeout_seconds=0, allow_unconfirmed=True)
+
+
+@pytest.mark.parametrize("has_version_header", [False, True])
+@pytest.mark.parametrize(("request_step", "poll_step"), list(itertools.product([1, -1], repeat=2)))
+def test_follower_drops_an_isolated_replicas_model_that_the_quorum_has_deleted(
+    replica, isolated_replica, monkeypatch, request_step, poll_step, has_version_header
+):
+    replicas, replica.has_version_header = [replica, isolated_replica], has_version_header
+    client = create_ordered_client(monkeypatch, replicas[::request_step], replicas[::poll_step])
+    isolated_replica.is_isolated = False
+    assert (client.get_model().version, client.is_model_confirmed()) == (5, True)
+    replica.model, isolated_replica.model, isolated_replica.is_isolated = None, build_id_model(9), True
+    assert (client.wait_for_model(5, timeout_seconds=0), client.is_model_confirmed()) == (None, False)
+    with mock.patch.object(Endpoint, "send_request", autospec=True, side_effect=Endpoint.send_request) as send_request:
+        assert client.wait_for_model(5, timeout_seconds=0) is None
+    polls = [call.args for call in send_request.call_args_list if "wait=" in call.args[2]]
+    assert polls[-1][0].url == replica.url, "the isolated replica would answer each poll at once"
+    replica.model = build_id_model(10)
+    assert (client.wait_for_model(5, timeout_seconds=0), client.is_model_confirmed()) == (replica.model, True)
+
+
+def test_new_client_drops_an_isolated_replicas_model_that_the_quorum_has_deleted(
+    replica, isolated_replica, monkeypatch
+):
+    replica.model, replicas = None, [isolated_replica, replica]
+    with pytest.raises(NotFoundError):
+        create_ordered_client(monkeypatch, replicas, replicas).get_model()
+    assert create_ordered_client(monkeypatch, replicas, replicas).wait_for_model(0, timeout_seconds=0) is None
+
+
+def test_empty_answer_before_the_first_publication_is_no_deletion(replica, isolated_replica, monkeypatch):
+    replica.statuses, replicas = [204], [isolated_replica, replica]
+    client = create_ordered_client(monkeypatch, replicas, replicas)
+    assert (next(client.follow_models()), client.is_model_confirmed()) == (replica.model, True)
+
+
+@pytest.mark.parametrize("allow_unconfirmed", [False, True])
+@pytest.mark.parametrize("empty_answer_count", [1, 2])
+def test_empty_answer_does_not_withdraw_a_model_that_another_thread_has_read_since(
+    replica, monkeypatch, allow_unconfirmed, empty_answer_count
+):
+    client = Client(replica.url, TOKEN, timeout_seconds=0, allow_unconfirmed=allow_unconfirmed)
+    client.get_model()
+    replica.model, send_request, counts = None, Endpoint.send_request, itertools.count(1)
+
+    def publish_before_answer_arrives(endpoint, *arguments, **options):
+        response = send_request(endpoint, *arguments, **options)
+        if response.status == 204 and next(counts) == empty_answer_count:
+            replica.model = build_id_model(8)
+            client.get_model()
+        return response
+
+    monkeypatch.setattr(Endpoint, "send_request", publish_before_answer_arrives)
+    model = client.wait_for_model(5, timeout_seconds=0)
+    assert client.is_model_confirmed()
+    assert (model or client.wait_for_model(5, timeout_seconds=0)) == replica.model

@@ -5,7 +5,9 @@
 - [A compressed body without a token stalled a replica](compressed-body-without-token-stalls-replica.md)
 - [Four mistakes with credentials had no clear error](credential-mistakes-pass-silently.md)
 - [`credential rotate finish` could delete the only copy of the operator's token](finish-after-interrupted-activation-loses-token.md)
-- [`allow_unconfirmed` returned a model whose deletion was confirmed (partly open)](isolated-replica-restores-deleted-model.md)
+- [`allow_unconfirmed` returned a model whose deletion was confirmed](isolated-replica-restores-deleted-model.md)
+- [A follower yielded a deleted model after the quorum's empty answer](unconfirmed-answer-overrides-deletion.md)
+- [A late empty answer ended `follow_models` in a client that threads share](late-empty-answer-ends-follower.md)
 - [The lower bounds allowed dependencies that give wrong results](model-format-version-with-old-msgspec.md)
 - [A malformed header put the operator token in the log](operator-token-is-logged-after-malformed-header.md)
 - [Replicas logged "Future exception was never retrieved"](unretrieved-handshake-error.md)

@@ -30,6 +30,10 @@ class _PrunedVersionError(UnavailableError):
         self.version = version
 
 
+class _WithdrawalError(NotFoundError):
+    """A replica with a quorum has answered that the channel is below a version that the client had seen before."""
+
+
 @dataclass(frozen=True)
 class _CachedModel:
     model: Model
@@ -103,8 +107,8 @@ class ChannelReader:
                     if model is not None and is_new(model):
                         return model
                 model = self._poll_current_model(after, wait_seconds)
-        except NotFoundError:
-            if self._cache or not self._is_withdrawn():
+        except _WithdrawalError:
+            if self._cache:
                 raise
             return None
         return model if model is not None and is_new(model) else None
@@ -120,8 +124,9 @@ class ChannelReader:
     def _is_withdrawn(self) -> bool:
         return 0 < self._withdrawn_version == self.get_seen_version()
 
-    def _build_query(self, after: int | None) -> dict[str, object]:
-        query = {**self._query, "after": after, "allow_unconfirmed": "true" if self._allows_unconfirmed else None}
+    def _build_query(self, after: int | None, *, needs_confirmation: bool = False) -> dict[str, object]:
+        allows_unconfirmed = self._allows_unconfirmed and not needs_confirmation
+        query = {**self._query, "after": after, "allow_unconfirmed": "true" if allows_unconfirmed else None}
         return {name: value for name, value in query.items() if value is not None}
 
     def _read_current_model(self) -> Model:
@@ -131,10 +136,12 @@ class ChannelReader:
             response = self._pool.read(
                 self._path,
                 self._build_query(seen_version - 1 if seen_version else None),
-                is_stale=lambda response: response.status == HTTPStatus.NO_CONTENT,
+                is_stale=_may_be_stale if seen_version else lambda response: False,
                 report_failure=self._limit_confirmation,
             )
             if response.status == HTTPStatus.NO_CONTENT:
+                if seen_version != self.get_seen_version():  # Another thread's model may be newer than this answer.
+                    continue
                 raise self._record_withdrawal(seen_version)
             try:
                 return self._record_response(response)
@@ -152,6 +159,8 @@ class ChannelReader:
         seen_version = self.get_seen_version()
         for response in self._pool.iterate_responses(self._path, self._build_query(max(seen_version - 1, 0))):
             if response.status == HTTPStatus.NO_CONTENT:
+                if seen_version != self.get_seen_version():  # This answer may precede that version's publication.
+                    return self._read_available_model()
                 if seen_version:
                     error = self._record_withdrawal(seen_version)
                     if self._cache:
@@ -181,16 +190,17 @@ class ChannelReader:
         min_version = 0 if self._is_withdrawn() else seen_version
         response = self._pool.poll(
             self._path,
-            self._build_query(max(after, seen_version - 1)),
+            self._build_query(max(after, seen_version - 1), needs_confirmation=bool(self._withdrawn_version)),
             0.0 if min_version and not self.is_confirmed else wait_seconds,
             self._limit_confirmation,
             min_version,
         )
         if response.status != HTTPStatus.NO_CONTENT:
             try:
-                return self._record_response(response)
+                model = self._record_response(response)
             except _PrunedVersionError:
                 return self._read_current_model()
+            return self._read_available_model() if UNCONFIRMED_HEADER in response.headers else model
         is_current = self.is_confirmed and response.headers[CHANNEL_VERSION_HEADER] == str(seen_version)
         if held is not None and not is_current:
             return self._read_current_model()
@@ -200,7 +210,7 @@ class ChannelReader:
             self.is_confirmed = True
         return held.model if held else None
 
-    def _record_withdrawal(self, version: int) -> NotFoundError:
+    def _record_withdrawal(self, version: int) -> _WithdrawalError:
         """Return the error for a channel whose confirmed version is below the seen `version`."""
         if self._cache:
             message = (
@@ -211,8 +221,10 @@ class ChannelReader:
             message = f"this client has read version {version}, but the cluster has none as high: the model was deleted"
         if version != self._withdrawn_version:
             logger.warning("%s", message)
-        self._withdrawn_version, self.is_confirmed = version, False
-        return NotFoundError(message)
+        with self._get_lock():
+            if version == self.get_seen_version():
+                self._withdrawn_version, self.is_confirmed = version, False
+        return _WithdrawalError(message)
 
     def _record_response(self, response: HttpResponse, *, follows_read: bool = False) -> Model:
         model, committed_at = response.decode(Model), time.monotonic() - _compute_age_seconds(response)
@@ -250,6 +262,10 @@ class ChannelReader:
 
     def _get_lock(self) -> threading.Lock:
         return self._locks_by_process_id.setdefault(os.getpid(), threading.Lock())
+
+
+def _may_be_stale(response: HttpResponse) -> bool:
+    return response.status == HTTPStatus.NO_CONTENT or UNCONFIRMED_HEADER in response.headers
 
 
 def _compute_age_seconds(response: HttpResponse) -> float:

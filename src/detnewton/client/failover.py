@@ -22,6 +22,7 @@ from detnewton.api import (
     LEADER_HEADER,
     MAX_WAIT_SECONDS,
     REPLICA_URLS_HEADER,
+    UNCONFIRMED_HEADER,
     Health,
 )
 from detnewton.client.endpoint import Endpoint, HttpResponse
@@ -112,7 +113,8 @@ class ReplicaPool:
     ) -> HttpResponse:
         """GET `path`, as a long poll if `wait_seconds` is positive.
 
-        A response for which `is_stale` holds is returned only after every other replica has been tried once.
+        A response for which `is_stale` holds is returned only after every other replica has been tried once, and
+        an unconfirmed one only if none is confirmed.
         `report_failure` is called whenever one replica has failed.
         """
         parameters = {name: value for name, value in (query or {}).items() if value is not None}
@@ -353,7 +355,8 @@ class ReplicaPool:
                 if _is_retryable(response):
                     failures.append(f"{endpoint.url}: {response.describe_error()}")
                 elif is_stale(response):
-                    stale_response = response
+                    if stale_response is None or UNCONFIRMED_HEADER not in response.headers:
+                        stale_response = response
                 else:
                     self._record_answer(order, endpoint, response)
                     return _check_status(response)
