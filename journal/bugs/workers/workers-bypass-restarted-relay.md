@@ -1,12 +1,18 @@
-# Workers bypass a restarted relay until the id retrain ends (open)
+# Workers bypassed a restarted relay until the id retrain ended
 
 **Found by** a model that wrote none of the code, [running id models through throttled relays](../../measurements/id-relays-and-48-hours.md). Release 0.5.0 returned to the relay within the round.
 
 **Symptom.** After their relay's restart, all 5 workers of a site stayed connected directly for the 6 remaining rounds. Each round downloaded 12.5 MB instead of 2.1 MB, and the retrain took 74 s,
-against 38 s without the restart and 44 s in release 0.5.0. The model was correct. With more workers, the delay may exceed the deadline (not run).
+against 38 s without the restart and 44 s in release 0.5.0. The model was correct.
 
-**Cause, inferred.** `_must_stay_active` ignores a relay's probe during a transfer, so as not to repeat that transfer. Direct workers saturate a slow link, so no probe meets an idle one.
+**Cause.** [The fix of slow uploads](slow-uploads-are-repeated-as-stalls.md) ignores a relay's probe during a transfer, so as not to repeat that transfer. It assumed that the link is idle between rounds.
+Direct workers saturate a slow link, so no probe met an idle one.
 
-**Not tried.** Returning at a round's boundary, which would repeat no transfer.
+**Fix.** A worker on a direct link records the rounds that are open at such a probe. When all of them have ended, it returns to the relay, before it fetches the next request's vectors.
+Another stall of the relay discards the record. Every retrain thus ends a round between two such returns, so an unstable relay cannot restart an upload indefinitely.
 
-**Test.** `test_worker_on_a_busy_direct_link_returns_to_its_relay_in_a_later_round` in `tests/nodes/transport/test_standby_paths.py` is an expected failure. It simulates the busy link.
+**Result.** In one run of the same case, the workers returned at the end of the interrupted round, and the retrain took 45 s.
+
+**Tests.** `tests/nodes/transport/test_relay_return.py`, and `test_worker_on_a_busy_direct_link_returns_to_its_relay_in_a_later_round` in `test_standby_paths.py`.
+
+**Cost.** With concurrent retrains, the return waits for the longest round, and can repeat one transfer of each other retrain. That was not measured.

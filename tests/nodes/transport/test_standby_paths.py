@@ -10,7 +10,6 @@ from detnewton.formats.codec import compute_digest
 from detnewton.nodes.transport.uplink import Link
 from detnewton.training.retrain.messages import Acknowledgement, Rejection, RejectionReason, Submission
 from detnewton.training.scheduler.messages import Inventory
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.waiting import wait_until_async
 from tests.network_faults.harness import build_allocation, build_assignment, build_request
 from tests.network_faults.tcp_proxy import TcpProxy
@@ -83,7 +82,6 @@ async def test_lost_request_arrives_over_the_standby_path_and_the_worker_returns
     assert hub.get_byte_counts()[0] // len(BLOB) <= 2
 
 
-@expect_known_issue("a relay's probe is ignored during a transfer, also in later rounds")
 @pytest.mark.parametrize("site", ["fallback-frozen_relay"], indirect=True)
 async def test_worker_on_a_busy_direct_link_returns_to_its_relay_in_a_later_round(site, monkeypatch):
     hub, worker, uplink = site.replica.hub, site.worker, site.worker.uplink
@@ -113,7 +111,7 @@ async def test_worker_on_a_busy_direct_link_returns_to_its_relay_in_a_later_roun
         path_messages.clear()
         await wait_until_async(lambda: path_messages or has_returned())
         await run_round(round_number)
-    check_expectation(has_returned(), uplink.active_link.url)
+    assert has_returned()
 
 
 async def test_assignment_arrives_after_a_stall_between_retrains(site):

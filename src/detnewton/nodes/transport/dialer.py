@@ -32,7 +32,7 @@ from detnewton.nodes.transport.negotiation import (
     VERSION_HEADER,
     get_supported_versions,
 )
-from detnewton.nodes.transport.uplink import Link, Uplink
+from detnewton.nodes.transport.uplink import FALLBACK_RANK, Link, Uplink
 from detnewton.training.retrain.messages import WorkerIdentity
 
 logger = logging.getLogger(__name__)
@@ -46,7 +46,6 @@ _STANDBY_DELAY_SECONDS = 0.5
 """A handshake waits one to two times this long for each rank, so that the preferred connections open first."""
 _STANDBY_SPREAD_SECONDS = 0.04
 """For each worker at the same hub. A handshake costs a hub about a tenth of this in CPU time."""
-_FALLBACK_RANK = 2
 _STABLE_CONNECTION_SECONDS = 2.0
 _WARNING_DELAY_SECONDS = 5.0
 _REFUSAL_CAUSES = {
@@ -96,7 +95,7 @@ class Dialer:
                     link_tasks.pop(key).cancel()
                 for url, rank in itertools.product(urls, ranks):
                     if (url, rank) not in link_tasks:
-                        group = "" if rank == _FALLBACK_RANK else url
+                        group = "" if rank == FALLBACK_RANK else url
                         link_tasks[url, rank] = tasks.create_task(self._maintain_link([url], Heartbeat(), group, rank))
                 await self._uplink.link_changes.get_next_change().wait()
 
@@ -112,16 +111,16 @@ class Dialer:
                 await self._wait_until(self._needs_fallback)
                 await run_until_first_exit(
                     self._wait_until(lambda: not self._needs_fallback()),
-                    self._follow_replicas(fallback_urls, [_FALLBACK_RANK]),
+                    self._follow_replicas(fallback_urls, [FALLBACK_RANK]),
                 )
 
     def _needs_fallback(self) -> bool:
         links, active = self._uplink.links, self._uplink.active_link
-        has_standby = sum(link.rank < _FALLBACK_RANK for link in links) >= 2 and not self._has_only_stalled_relays()
-        return not has_standby or bool(active and active.rank == _FALLBACK_RANK)
+        has_standby = sum(link.rank < FALLBACK_RANK for link in links) >= 2 and not self._has_only_stalled_relays()
+        return not has_standby or bool(active and active.rank == FALLBACK_RANK)
 
     def _has_only_stalled_relays(self) -> bool:
-        links = [link for link in self._uplink.links if link.rank < _FALLBACK_RANK]
+        links = [link for link in self._uplink.links if link.rank < FALLBACK_RANK]
         return bool(links) and all(link.is_suspected for link in links)
 
     async def _wait_until(self, condition: Callable[[], bool]) -> None:
@@ -135,7 +134,7 @@ class Dialer:
             if rank:
                 await self._delay_standby_handshake(group, rank)
             for url in urls:
-                is_last_resort = not group and rank < _FALLBACK_RANK and self._has_no_path()
+                is_last_resort = not group and rank < FALLBACK_RANK and self._has_no_path()
                 if channel := await self._open_channel(url, heartbeat, rank > 0, is_last_resort):
                     link = Link(url, channel, group, rank, is_subscribed=rank == 0)
                     if heartbeat is RELAY_HEARTBEAT:

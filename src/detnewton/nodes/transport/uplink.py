@@ -59,6 +59,8 @@ logger = logging.getLogger(__name__)
 STALE_EPOCH_TIMEOUT_SECONDS = 10.0
 """How long lower epochs stay ignored after the last assignment of a higher one has ended. A stale leader steps
 down within this time, whereas a cluster that was rebuilt with lower epochs must be followed eventually."""
+FALLBACK_RANK = 2
+"""Of a worker's direct links, if its site has relays."""
 _PROBE_INTERVAL_SECONDS = 1.0
 _UPLOAD_PENDING_SECONDS = 2.0
 """For which one `UploadPending` or `UpstreamBusy` is valid."""
@@ -98,6 +100,8 @@ class Link:
     is_awaiting_state: bool = False
     """It was subscribed, and the hub has not answered yet."""
     is_suspected: bool = False
+    awaited_tags: frozenset[RoundTag] = frozenset()
+    """The rounds that were open when it echoed a probe during a direct transfer. It is restored after their end."""
     epoch: int | None = None
     """Of the hub's latest assignment, also on a standby link."""
     replica_generation: int = 0
@@ -118,6 +122,9 @@ class Link:
 
     def get_assignments(self) -> dict[str, Assignment]:
         return {slot: state.assignment for slot, state in self.slots.items()}
+
+    def get_round_tags(self) -> frozenset[RoundTag]:
+        return frozenset(state.request.tag for state in self.slots.values() if state.request)
 
 
 class UplinkListener(Protocol):
@@ -326,6 +333,7 @@ class Uplink:
                     self._select_link()  # An assignment that precedes the hint must not cancel it.
                     self._listener.handle_preload(message)
         self._select_link()
+        self._restore_relays_between_rounds()
         self._deliver_requests(link)
 
     def _store_replica_urls(self, link: Link, message: ReplicaUrls) -> None:
@@ -349,13 +357,30 @@ class Uplink:
         elif isinstance(message, PathStalled):
             if link.epoch is not None and link.epoch >= self._minimum_epoch:
                 self.suspect_links([other for other in self.links if _is_preferred(other, link)])
-        elif active and active is not link and _must_stay_active(active, link):
-            pass  # The probe is repeated.
         # A relay that follows no leader echoes probes itself, so its assignment is compared too.
         elif link.is_suspected and not (
             active and _is_preferred(link, active) and link.get_assignments() != active.get_assignments()
         ):
-            self._restore_link(link)
+            if not (active and active is not link and _must_stay_active(active, link)):
+                self._restore_link(link)
+            elif active.rank == FALLBACK_RANK and _is_preferred(link, active):
+                link.awaited_tags = link.awaited_tags or active.get_round_tags()
+
+    def _restore_relays_between_rounds(self) -> None:
+        """Direct transfers can keep a slow link busy for a whole retrain, so that no probe finds it idle.
+
+        Call this before the delivery of a request, which would fetch its vectors directly. The round of every slot
+        must have ended, so that the short rounds of one retrain cannot restart another one's upload indefinitely.
+        """
+        for link in self.links:
+            if (
+                link.awaited_tags
+                and (active := self.active_link)
+                and active.rank == FALLBACK_RANK
+                and link.awaited_tags.isdisjoint(active.get_round_tags())
+                and link.get_assignments() == active.get_assignments()
+            ):
+                self._restore_link(link)
 
     def _handle_slow_transfer(self, link: Link) -> None:
         """Change to the standby relay, unless it is slow or in a transfer too, as on a link that both share."""
@@ -371,12 +396,12 @@ class Uplink:
 
     def suspect_links(self, links: list[Link]) -> None:
         for link in links:
-            link.is_suspected = True
+            link.is_suspected, link.awaited_tags = True, frozenset()
         self._schedule_probes()
         self._update_subscriptions()
 
     def _restore_link(self, link: Link) -> None:
-        link.is_suspected = False
+        link.is_suspected, link.awaited_tags = False, frozenset()
         self._update_subscriptions()
 
     def _schedule_probes(self) -> None:
