@@ -15,5 +15,4 @@ The same holds for the pending copies of a pool's worker.
 
 **Cost.** The time for hashing is not extrapolated, so a worker that cannot finish is awaited until 30 s before the deadline.
 
-**Still open.** That case failed in 3 of 7 later runs, and in 2 of 2 at `5eeca016`, for another reason. Its store answers one file at a time, so one of the worker's concurrent
-requests can get no byte for all of its retries. The file then fails, and a partial model names that error. Nothing was tried, and no test shows it, because the order of the store's answers decides.
+**Later.** That case failed in 3 of 7 later runs, and in 2 of 2 at `5eeca016`, for [another reason](../readers/queued-s3-request-fails-its-file.md).
