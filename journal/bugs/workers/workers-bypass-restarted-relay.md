@@ -11,7 +11,7 @@ Direct workers saturate a slow link, so no probe met an idle one.
 **Fix.** A worker on a direct link records the rounds that are open at such a probe. When all of them have ended, it returns to the relay, before it fetches the next request's vectors.
 Another stall of the relay discards the record. Every retrain thus ends a round between two such returns, so an unstable relay cannot restart an upload indefinitely.
 
-**Result.** In one run of the same case, the workers returned at the end of the interrupted round, and the retrain took 45 s.
+**Result.** In 2 of 2 runs of the same case, only the interrupted round was downloaded directly, and the retrain took 45 s. [The case of slow uploads](slow-uploads-are-repeated-as-stalls.md) still sends 27 MB, with no change of path.
 
 **Tests.** `tests/nodes/transport/test_relay_return.py`, and `test_worker_on_a_busy_direct_link_returns_to_its_relay_in_a_later_round` in `test_standby_paths.py`.
 
