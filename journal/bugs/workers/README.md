@@ -92,4 +92,4 @@
 - [A warm id retrain exceeded the memory limit](warm-id-retrain-exceeds-memory-limit.md)
 - [One wide model made a small one wait for its whole retrain](wide-model-stops-small-model.md)
 - [A worker that was restarted with another site or shard was never used](worker-changes-site.md)
-- [Workers bypass a restarted relay until the id retrain ends (open)](workers-bypass-restarted-relay.md)
+- [Workers bypassed a restarted relay until the id retrain ended](workers-bypass-restarted-relay.md)
