@@ -23,9 +23,14 @@ modification times and requests. The manual promises a new attempt in the first 
 On workers' disks, the request is now compared with the files' change times too (`test_rewrite_that_is_dated_before_the_request_is_taken_only_in_its_own_cycle`).
 A `chmod` between such a correction's request and its listing therefore needs another request.
 
-**Open, untried.** The same in a root, whose summaries store no change times. `test_unfinished_retrain_leaves_a_rewrite_that_is_dated_before_the_request` is an expected failure for that.
+In a root, the retrain stores each site's newest modification time in its first complete listing after the request, as `Retrain.requested_write_times`. The request covers no newer file.
+Unlike change times, that also shows a staged directory that is renamed, and a `chmod` or a hard link does not affect it. It uses only modification times, which objects have too.
+The tests are `test_unfinished_retrain_leaves_a_rewrite_that_is_dated_before_the_request` and the three after it. Release 0.5.0 ignores the field, and a retrain without it gets it at its next listing.
+
+**Open, untried.** If the snapshot is incomplete at the request, or the storage fails then, the first complete listing may already have the backdated files.
+`test_request_without_a_complete_listing_leaves_a_rewrite_that_is_dated_before_it` is an expected failure for that.
 
 **Tests.** Those from `test_unfinished_retrain_leaves_the_next_periods_files_to_their_time` on, in `tests/nodes/coordinator/test_recurring_files.py`, where
 `test_unfinished_retrain_does_not_publish_an_early_rewrite` and `test_window_of_a_whole_cycle_skips_an_early_rewrite` are expected failures. Without a root, `tests/nodes/coordinator/test_private_disk_cycles.py`.
 
-**Cost.** A window skips a real correction that is written a whole cycle late. No further read. One more optional field in each registration, which release 0.5.0 ignores.
+**Cost.** A window skips a real correction that is written a whole cycle late. In a root, such a correction needs another request if it was staged before the request and arrives after it. No further read. One more optional field in each registration, which release 0.5.0 ignores.

@@ -17,7 +17,13 @@ from detnewton.control.outcomes import (
     restore_result,
 )
 from detnewton.control.publication import publish_attempt
-from detnewton.control.recurring_names import describe_earlier_files, find_next_cycle, record_new_sites, record_window
+from detnewton.control.recurring_names import (
+    describe_earlier_files,
+    find_next_cycle,
+    record_new_sites,
+    record_requested_write_times,
+    record_window,
+)
 from detnewton.control.registrations import record_trained_files
 from detnewton.control.site_rows import describe_site_loss
 from detnewton.control.state import Attempt, ClusterState, FileSet, Interruption, Origin, Publication, Retrain
@@ -73,6 +79,7 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
         report_outcome(draft, finish_attempt(draft, retrain.id, outcome, Interruption.SUPERSEDED))
         return
     if isinstance(listing, FileSet) and record and is_recorded:
+        record_requested_write_times(draft, retrain.id, listing)
         if not retrain.allows_older and (cause := describe_earlier_files(record, retrain, listing, draft.now)):
             record_new_sites(draft, retrain, listing)
             listing = cause

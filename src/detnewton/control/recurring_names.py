@@ -1,5 +1,6 @@
 """Under a name that recurs, a file belongs to one logical time: the first for which a retrain has listed it."""
 
+import math
 from collections import defaultdict
 from collections.abc import Mapping
 
@@ -21,8 +22,13 @@ def describe_earlier_files(record: SnapshotRecord, retrain: Retrain, files: File
     """Return why `retrain` waits, if its snapshot has a file of an earlier time. `record` has the retrain's time."""
     name = retrain.request.snapshot.name
     summaries = files.file_summaries.get(name, {})
-    # A request that follows the rewrite declares it a correction.
-    unrequested = {site: item for site, item in summaries.items() if item.newest_time_ns / 1e9 > retrain.requested_at}
+    # A request that follows the rewrite declares it a correction. A copy or a rename can keep earlier modification
+    # times, so the request's first listing must also have had files that are as new.
+    unrequested = {
+        site: item
+        for site, item in summaries.items()
+        if item.newest_time_ns / 1e9 > min(retrain.requested_at, retrain.requested_write_times.get(site, math.inf))
+    }
     if cause := _describe_later_cycle(record, name, retrain.request.pattern, unrequested):
         return f"{cause}; if that is a correction, submit the retrain again"
     sites = set(_list_earlier_sites(record, summaries))
@@ -115,6 +121,15 @@ def _list_early_sites(pattern: str, summaries: Mapping[str, FileSummary], now: f
         for time_ns in (item.oldest_time_ns, item.marker_time_ns)
         if is_written_before(time_ns, compute_earliest_write_time(pattern, item.logical_time, now))
     }
+
+
+def record_requested_write_times(draft: StateDraft, retrain_id: str, files: FileSet) -> None:
+    """Add the sites of `files` that `Retrain.requested_write_times` lacks."""
+    retrain = draft.state.retrains[retrain_id]
+    summaries = files.file_summaries.get(retrain.request.snapshot.name, {})
+    times = {site: item.newest_time_ns / 1e9 for site, item in summaries.items()} | retrain.requested_write_times
+    if times != retrain.requested_write_times:
+        draft.update_retrain(retrain_id, requested_write_times=times)
 
 
 def record_new_sites(draft: StateDraft, retrain: Retrain, files: FileSet) -> None:

@@ -18,6 +18,7 @@ from detnewton.control.outcomes import (
     restore_result,
 )
 from detnewton.control.publication import confirm_request
+from detnewton.control.recurring_names import record_requested_write_times
 from detnewton.control.registrations import record_trained_files
 from detnewton.control.site_rows import describe_site_loss
 from detnewton.control.state import (
@@ -231,8 +232,9 @@ def _merge_request(draft: StateDraft, retrain: Retrain, unfinished: Retrain, com
     permissions = [(item.allows_older, item.allows_label_change) for item in (retrain, unfinished)]
     is_unchanged = not (has_new_manifest or is_correction) and permissions[0] == permissions[1]
     if is_unchanged and is_confirmed_since(command.revision, unfinished.request_revision):
-        requested_at = unfinished.requested_at if is_requested else draft.now
-        retrain = replace(unfinished, attempt=retrain.attempt, requested_at=requested_at)
+        retrain = replace(unfinished, attempt=retrain.attempt)
+        if not is_requested:
+            retrain = replace(retrain, requested_at=draft.now, requested_write_times={})
     if retrain.request_revision > draft.state.revision:
         draft.advance_revision()
     draft.put_retrain(retrain)
@@ -242,6 +244,8 @@ def _merge_request(draft: StateDraft, retrain: Retrain, unfinished: Retrain, com
         retrain = draft.restart_attempt(retrain.id, state=RetrainState.PENDING, files=None, verdicts={})
     if retrain.attempt.files is None or is_correction:
         apply_listing(draft, retrain, listing)
+    elif isinstance(listing, FileSet):
+        record_requested_write_times(draft, retrain.id, listing)
 
 
 def _confirm_publication(draft: StateDraft, retrain: Retrain, command: SubmitRetrain) -> None:

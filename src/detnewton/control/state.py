@@ -195,6 +195,8 @@ class Retrain(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     requested_at: float
     request_revision: int
     """`requested_at` and `request_revision` are those of the last request for it."""
+    requested_write_times: dict[str, float] = {}
+    """By site of a recurring name: the newest modification time in the first listing for that request, as Unix time."""
     is_resubmitted: bool = False
     replaced_manifests: tuple[str, ...] = ()
     """The digests of the last manifests that a later request has replaced."""

@@ -2,11 +2,13 @@
 
 import itertools
 import os
+import shutil
 
 import pytest
 from msgspec.structs import replace
 
 from detnewton.control.commands import SetSiteSuspension
+from detnewton.control.documents import StateDecoder, encode_changes
 from detnewton.control.draft import StateDraft
 from detnewton.formats.file_summaries import MAX_KEY_COUNT
 from detnewton.formats.reports import RetrainState
@@ -362,11 +364,75 @@ async def test_old_optional_marker_completes_no_half_written_cycle(tmp_path):
     assert not await pipeline.is_published(1)
 
 
-@expect_known_issue("a root's summaries store no change times, so the request counts as following the rewrite")
-async def test_unfinished_retrain_leaves_a_rewrite_that_is_dated_before_the_request(pipeline):
+async def start_replay(pipeline):
+    """Request hour 5 at hour 200, with the files of its own period."""
     pipeline.leader.now = compute_unix_time(200)
     pipeline.write_files(5, time=compute_unix_time(6))
-    await pipeline.leader.submit_request(format_name(pipeline.pattern, 5), 5)
+    await pipeline.leader.submit_request("hour=05", 5)
     assert pipeline.leader.state.list_running()
+
+
+@pytest.mark.parametrize("event", ["none", "repeated_request", "failover", "renamed_directory"])
+@pytest.mark.parametrize("sites", [SITES, ["west"]])
+async def test_unfinished_retrain_leaves_a_rewrite_that_is_dated_before_the_request(pipeline, sites, event):
+    leader, staging = pipeline.leader, Pipeline(pipeline.directory / "staging")
+    staging.write_files(29, time=compute_unix_time(30))
+    await start_replay(pipeline)
+    if event == "repeated_request":
+        await leader.submit_request("hour=05", 5)
+    if event == "failover":
+        leader.state = StateDecoder().decode_state(encode_changes(None, leader.state))
+        leader.lister = Pipeline(pipeline.directory).leader.lister
+    for site in sites:
+        source, destination = (item.directory / site / "hour=05" for item in (staging, pipeline))
+        if event == "renamed_directory":  # The files' change times precede the request too.
+            shutil.rmtree(destination)
+            source.rename(destination)
+        else:
+            shutil.copytree(source, destination, dirs_exist_ok=True)
+    assert [await leader.publish_windows() for _ in range(3)] == [[]] * 3
+    assert "after its name's next period began" in leader.state.list_unfinished()[0].attempt.reason
+    assert await pipeline.request_hour(5) == [5]
+
+
+async def test_replay_takes_a_correction_that_is_dated_in_its_own_cycle(pipeline):
+    await start_replay(pipeline)
+    pipeline.write_files(5, time=compute_unix_time(28))
+    assert await pipeline.leader.publish_windows()
+
+
+@pytest.mark.parametrize("has_marker", [False, True])
+@pytest.mark.parametrize("change", ["chmod", "hard_link"])
+async def test_change_of_metadata_does_not_block_a_requested_correction(pipeline, change, has_marker):
+    await start_replay(pipeline)
+    pipeline.write_files(5, time=compute_unix_time(199))
+    path = pipeline.directory / "west/hour=05/part-0.parquet"
+    if not has_marker:
+        path.with_name("_SUCCESS").unlink()
+    await pipeline.leader.submit_request("hour=05", 5)
+    if change == "chmod":
+        path.chmod(0o400)
+    else:
+        (pipeline.directory / "link").hardlink_to(path)
+    pipeline.write_files(5, indices=(), time=compute_unix_time(201))
+    assert await pipeline.leader.publish_windows()
+
+
+async def test_request_covers_the_correction_of_a_site_that_is_resumed_later(pipeline):
+    await start_replay(pipeline)
+    leader = pipeline.leader
+    leader.apply(SetSiteSuspension("east", True, revision=leader.state.revision))
+    pipeline.write_files(5, time=compute_unix_time(199))
+    await leader.submit_request("hour=05", 5)
+    leader.apply(SetSiteSuspension("east", False, revision=leader.state.revision))
+    [listing] = await leader.publish_windows()
+    assert {entry.site for entry in listing.snapshots[0].files.entries} == set(SITES)
+
+
+@expect_known_issue("without the marker, the request has no listing that later files could be compared with")
+async def test_request_without_a_complete_listing_leaves_a_rewrite_that_is_dated_before_it(pipeline):
+    await start_replay(pipeline)
+    (pipeline.directory / "west/hour=05/_SUCCESS").unlink()
+    await pipeline.leader.submit_request("hour=05", 5)
     pipeline.write_files(29, time=compute_unix_time(30))
     check_expectation(await pipeline.leader.publish_windows() == [], "the next period's files were published")
