@@ -54,6 +54,7 @@ class Result:
     query: object = None
     model: object = None
     review: Review | None = None
+    served_evaluation: object = None
 
 
 class Trainer:
@@ -89,11 +90,15 @@ class Trainer:
     def publish_result(self, result):
         self.model, self.baseline = result.model, Baseline.decode_blob(result.review.baseline.encode_blob())
 
-    def _run_attempt(self, window, context, is_absent, result):
-        settings, names, reference, update = self.settings, window[0].feature_names, None, None
+    def create_review(self, window, context):
+        settings, names = self.settings, window[0].feature_names
         catalogs = [Catalog(snapshot=f"hour-{hour.number}", shards=[], digest=str(id(hour))) for hour in window]
         spec = RetrainSpec(snapshot=catalogs[0].snapshot, manifest=[], settings=settings, logical_time=window[0].number)
-        review = start_review(catalogs, spec, names, None, context)
+        return start_review(catalogs, spec, names, None, context)
+
+    def _run_attempt(self, window, context, is_absent, result):
+        settings, names, reference, update = self.settings, window[0].feature_names, None, None
+        review = self.create_review(window, context)
         state = create_state(settings, names, initial_model=self.model, published_model=self.model, previous=None)
         state = replace(state, snapshot_query=review.build_query(settings))
         sources = [(age, site, rows) for age, hour in enumerate(window) for site, rows in hour.splits.items()]
@@ -124,6 +129,7 @@ class Trainer:
                 update.reference,
             )
         result.violations, result.review, result.query = judgement.violations, review, state.snapshot_query
+        result.served_evaluation = judgement.served_evaluation
         snapshot, *older = review.snapshots
         result.model = build_model(
             update, names, version=1, snapshot=snapshot, older_snapshots=older, coverage=1.0, missing_shards=[]

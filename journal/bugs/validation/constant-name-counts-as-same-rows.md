@@ -14,8 +14,11 @@ Giving a correction of the same time another key kept its first version's click 
 
 **Test.** `test_new_rows_under_a_constant_name_are_out_of_sample` in `tests/nodes/coordinator/test_private_disk_history.py`.
 
-**Other names that recur.** Under `hour-%H`, each cycle still replaces the last one among the accepted hours, and a window of a whole cycle counts the new hour as in sample. The key with the logical time covered that (inferred).
-`test_next_cycle_is_out_of_sample_in_a_window_of_a_whole_cycle` is an expected failure.
+**Other names that recur.** Under `hour-%H`, each cycle replaced the last one among the accepted hours, so a click rate near the previous cycle's was rejected. A window of a whole cycle counted the new hour as in sample.
+If only workers state a snapshot's files, `Review.has_served_files` now compares its logical time with that of the model in service, and an accepted hour's key ends with that time.
+The keys of the window, which release 0.5.0 compares, are unchanged. A key without a time matches any cycle, so the first cycle after the upgrade still replaces that release's hours.
+After a rollback, that release would add a corrected hour beside its first version, instead of replacing it (inferred).
+The tests are `tests/validation/test_name_cycles.py`, and with real processes `test_next_cycle_is_out_of_sample_in_a_window_of_a_whole_cycle`.
 
 **Cost.** Each version on workers' disks stores a few bytes for each shard. The first hour after the upgrade still counts as the same rows, because release 0.5.0 stored no hashes.
 
