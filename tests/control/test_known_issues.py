@@ -89,16 +89,3 @@ def test_due_time_of_a_recurring_name_fires_again_after_its_early_retrain_was_su
     world.now = compute_unix_time(4)
     due = find_due_retrain(world.state, world.config, "default", None, world.now)
     check_expectation(due or not world.is_finished(early_id), world.get_attempt(early_id).reason)
-
-
-@expect_known_issue("the follow-up is ended like a requested attempt")
-def test_retrain_in_service_stays_published_if_its_follow_up_meets_the_next_times_files():
-    world = ScheduleWorld("latest")
-    retrain_id = world.request_name("latest", 5, pattern="latest")
-    assert world.finish(coverage=0.95) and world.get_attempt(retrain_id).state == "published"
-    world.request_name("latest", 6, pattern="latest", writes_files=False)
-    assert world.return_data()
-    world.file_versions = {"latest": 1}  # Only some files are new, so the next time still waits.
-    world.apply(listings={(retrain_id, world.get_attempt(retrain_id).number): world.list_files("latest")})
-    attempt = world.get_attempt(retrain_id)
-    check_expectation(attempt.state == "published", (attempt.state, attempt.reason))

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from detnewton.control import commands
 from detnewton.control.errors import ApiError
-from detnewton.control.planning import YIELD_SECONDS, Activity
+from detnewton.control.planning import YIELD_SECONDS, Activity, list_partial_retrains
 from detnewton.formats.reports import RetrainState
 from tests.control.schedule_world import ScheduleWorld, compute_unix_time, format_hour
 
@@ -367,3 +367,19 @@ def test_pause_while_the_clock_is_ahead_loses_no_due_time():
     world.now = compute_unix_time(3.5)
     world.apply(commands.SetSchedulePause("default", False, revision=world.state.revision))
     assert [world.publish_due_time(hour) for hour in (7, 8, 9)] == [f"ts={compute_unix_time(x)}" for x in (7, 8, 9)]
+
+
+def test_retrain_in_service_stays_published_if_its_follow_up_meets_the_next_times_files():
+    world = ScheduleWorld("latest")
+    retrain_id = world.request_name("latest", 5, pattern="latest")
+    assert world.finish(coverage=0.95)
+    published = world.get_attempt(retrain_id)
+    world.request_name("latest", 6, pattern="latest", writes_files=False)
+    assert world.return_data()
+    world.file_versions = {"latest": 1}  # Only some files are new, so the next time still waits.
+    world.apply(listings={(retrain_id, world.get_attempt(retrain_id).number): world.list_files("latest")})
+    assert published.state == "published" and world.get_attempt(retrain_id) == published
+    assert list_partial_retrains(world.state, world.config, world.now) == []
+    world.request_name("latest", 5, pattern="latest", writes_files=False)
+    assert world.finish(coverage=0.95)
+    assert [item.id for item in list_partial_retrains(world.state, world.config, world.now)] == [retrain_id]

@@ -1,4 +1,4 @@
-# An unfinished retrain published files that were written for the next time's request (partly open)
+# An unfinished retrain published files that were written for the next time's request
 
 Found by the model that was fixing [the next cycle's files](next-period-counts-as-correction.md), reading the code, and reproduced with the leader's listings and control state in one process.
 
@@ -14,6 +14,6 @@ that follows both, or `allow_older`, still declares a correction. Without a root
 
 **Cost.** A real correction at that moment ends the retrain, which must be submitted again, unless all files are new and the later time takes them.
 
-**Still open.** If the superseded attempt is a follow-up, its retrain reports `failed` while its partial model stays in service. A model that wrote none of the code found that, testing the fix, which caused it.
-`apply_listing` ends the attempt without restoring the earlier result, since the same files would start the follow-up again. Not tried.
-`test_retrain_in_service_stays_published_if_its_follow_up_meets_the_next_times_files` in `tests/control/test_known_issues.py` is an expected failure.
+**A superseded follow-up.** Its retrain reported `failed` while its partial model stayed in service. A model that wrote none of the code found that, testing the fix, which caused it.
+`apply_listing` did not restore the earlier result, since the same files would have started the follow-up again. It now does, and `Retrain.has_next_cycle_files` prevents follow-ups until the next request.
+Release 0.5.0 ignores that field. The test is `test_retrain_in_service_stays_published_if_its_follow_up_meets_the_next_times_files` in `tests/control/test_recurring_names.py`.

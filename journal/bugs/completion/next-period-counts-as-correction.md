@@ -21,7 +21,8 @@ modification times and requests. The manual promises a new attempt in the first 
 
 **Copies that keep modification times.** A request counted as following a rewrite whose modification times preceded it, even if the files arrived later.
 On workers' disks, the request is now compared with the files' change times too (`test_rewrite_that_is_dated_before_the_request_is_taken_only_in_its_own_cycle`).
-A `chmod` between such a correction's request and its listing therefore needs another request.
+A `chmod` between such a correction's request and its listing therefore needs another request, for which
+`test_chmod_after_the_request_does_not_block_a_shard_of_a_replay` in `tests/training/test_known_issues.py` is an expected failure.
 
 In a root, the retrain stores each site's newest modification time in its first complete listing after the request, as `Retrain.requested_write_times`. The request covers no newer file.
 Unlike change times, that also shows a staged directory that is renamed, and a `chmod` or a hard link does not affect it. It uses only modification times, which objects have too.

@@ -74,9 +74,9 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
     if isinstance(listing, FileSet) and listing.suspended_sites != draft.state.suspended_sites:
         listing = SUSPENSION_CHANGE
     if isinstance(listing, FileSet) and (successor := find_next_cycle(draft.state, retrain, listing)):
-        # Unlike `interrupt_attempt`, this also ends a follow-up, which the same files would start again.
-        outcome = Outcome(state=RetrainState.FAILED, reason=f"superseded by retrain {successor.id}")
-        report_outcome(draft, finish_attempt(draft, retrain.id, outcome, Interruption.SUPERSEDED))
+        retrain = draft.update_retrain(retrain.id, has_next_cycle_files=True)
+        reason = f"superseded by retrain {successor.id}"
+        report_outcome(draft, interrupt_attempt(draft, retrain, Interruption.SUPERSEDED, reason))
         return
     if isinstance(listing, FileSet) and record and is_recorded:
         record_requested_write_times(draft, retrain.id, listing)

@@ -94,7 +94,7 @@ def list_partial_retrains(state: ClusterState, config: DeploymentConfig, now: fl
         if (retrain := state.retrains.get(publication.retrain_id)) and retrain.target not in busy_targets
         if retrain.attempt.state is RetrainState.PUBLISHED
         or retrain.attempt.interruption is Interruption.LOWER_COVERAGE
-        if retrain.attempt.files and not retrain.is_cancelled
+        if retrain.attempt.files and not (retrain.is_cancelled or retrain.has_next_cycle_files)
         if retrain.attempt.files.suspended_sites == state.suspended_sites
         if now < retrain.requested_at + config.timing.deadline_seconds
     ]

@@ -197,6 +197,8 @@ class Retrain(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """`requested_at` and `request_revision` are those of the last request for it."""
     requested_write_times: dict[str, float] = {}
     """By site of a recurring name: the newest modification time in the first listing for that request, as Unix time."""
+    has_next_cycle_files: bool = False
+    """Since that request, the files of a later time have replaced its own, so it gets no follow-up."""
     is_resubmitted: bool = False
     replaced_manifests: tuple[str, ...] = ()
     """The digests of the last manifests that a later request has replaced."""
