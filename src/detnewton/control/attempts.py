@@ -17,7 +17,13 @@ from detnewton.control.outcomes import (
     restore_result,
 )
 from detnewton.control.publication import publish_attempt
-from detnewton.control.recurring_names import describe_earlier_files, find_next_cycle, record_new_sites, record_window
+from detnewton.control.recurring_names import (
+    describe_earlier_files,
+    find_next_cycle,
+    record_new_sites,
+    record_requested_write_times,
+    record_window,
+)
 from detnewton.control.registrations import record_trained_files
 from detnewton.control.site_rows import describe_site_loss
 from detnewton.control.state import Attempt, ClusterState, FileSet, Interruption, Origin, Publication, Retrain
@@ -68,11 +74,12 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
     if isinstance(listing, FileSet) and listing.suspended_sites != draft.state.suspended_sites:
         listing = SUSPENSION_CHANGE
     if isinstance(listing, FileSet) and (successor := find_next_cycle(draft.state, retrain, listing)):
-        # Unlike `interrupt_attempt`, this also ends a follow-up, which the same files would start again.
-        outcome = Outcome(state=RetrainState.FAILED, reason=f"superseded by retrain {successor.id}")
-        report_outcome(draft, finish_attempt(draft, retrain.id, outcome, Interruption.SUPERSEDED))
+        retrain = draft.update_retrain(retrain.id, has_next_cycle_files=True)
+        reason = f"superseded by retrain {successor.id}"
+        report_outcome(draft, interrupt_attempt(draft, retrain, Interruption.SUPERSEDED, reason))
         return
     if isinstance(listing, FileSet) and record and is_recorded:
+        record_requested_write_times(draft, retrain.id, listing)
         if not retrain.allows_older and (cause := describe_earlier_files(record, retrain, listing, draft.now)):
             record_new_sites(draft, retrain, listing)
             listing = cause
