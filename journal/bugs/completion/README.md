@@ -11,7 +11,7 @@
 - [`snapshots.completion` accepts a half-written hour while its job is visible](completion-accepts-half-written-hour.md)
 - [A marker that never changes blocks `latest` (open)](constant-marker-blocks-latest.md)
 - [Ignoring a constant marker completed a half-written cycle](constant-marker-completes-half-written-cycle.md)
-- [An unfinished retrain published files that were written for the next time's request (partly open)](earlier-retrain-takes-rewrite-for-next-request.md)
+- [An unfinished retrain published files that were written for the next time's request](earlier-retrain-takes-rewrite-for-next-request.md)
 - [An empty `_temporary` removes finished hours from a window](empty-temporary-shrinks-window.md)
 - [Files that only a failed request has listed cannot be trained at a later time](failed-request-spends-files.md)
 - [With a tag on an old Iceberg snapshot, a misdated row completed the open hour](iceberg-tag-lets-misdated-row-complete-hour.md)
