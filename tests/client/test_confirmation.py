@@ -3,6 +3,7 @@
 import itertools
 import multiprocessing
 import random
+import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -22,6 +23,7 @@ from detnewton.client.endpoint import Endpoint
 from detnewton.client.failover import _EndpointOrder
 from detnewton.files import write_atomically
 from detnewton.model.encoding import Encoding, IdColumn, IdField, InputColumn
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.models import build_model
 from testing.shards import write_shards
 from testing.waiting import wait_until
@@ -358,3 +360,16 @@ def test_empty_answer_does_not_withdraw_a_model_that_another_thread_has_read_sin
     model = client.wait_for_model(5, timeout_seconds=0)
     assert client.is_model_confirmed()
     assert (model or client.wait_for_model(5, timeout_seconds=0)) == replica.model
+
+
+@expect_known_issue("the client keeps the version that it has loaded from the directory")
+def test_deleting_another_deployments_cache_ends_the_error(replica, tmp_path):
+    Client(replica.url, TOKEN, cache_directory=tmp_path / "cache").get_model()
+    replica.model, model = build_id_model(3), None
+    client = Client(replica.url, TOKEN, cache_directory=tmp_path / "cache")
+    with pytest.raises(NotFoundError, match="Delete that directory"):
+        client.get_model()
+    shutil.rmtree(tmp_path / "cache")
+    with suppress(NotFoundError):
+        model = client.get_model()
+    check_expectation(model == replica.model, model)

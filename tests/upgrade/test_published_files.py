@@ -73,3 +73,30 @@ def test_objects_must_be_written_after_the_last_round(file_time, marker_time, is
     request = world.build_request("latest", pattern="latest", time=2000)
     state = apply_command(draft.state, SubmitRetrain(request, files), world.config, unix_time + 3)
     assert state.retrains[request.compute_id()].is_runnable == is_accepted
+
+
+@pytest.mark.parametrize(("file_time", "is_accepted"), [(1, True), (-1, False)])
+@pytest.mark.parametrize("version", ["1700000000000000000", '"etag"'])
+def test_files_of_a_site_that_was_suspended_must_be_written_after_the_last_round(version, file_time, is_accepted):
+    """`file_time` is in seconds after that round, whose listing has omitted the site east."""
+    world, unix_time = World(), 1_800_000_000
+    world.apply(SubmitRetrain(world.build_request("latest", pattern="latest", time=1000), FILES))
+    world.finish()
+    ((retrain, attempt),) = list_unsummarized_attempts(world.state)
+    draft = StateDraft(world.state, world.config, unix_time)
+    attempt = replace(
+        attempt,
+        rounds=[replace(attempt.rounds[-1], committed_at=unix_time)],
+        files=replace(FILES, site_keys={"west": "first"}, suspended_sites=("east",)),
+    )
+    entry = replace(FileEntry(0, "part", "part.parquet", 1, True, version), site="west")
+    record_summaries(draft, retrain, attempt, [entry])
+
+    summaries = {
+        site: FileSummary(2000, *[(unix_time + seconds) * 10**9] * 2, (key,))
+        for key, (site, seconds) in enumerate([("west", 1), ("east", file_time)])
+    }
+    files = replace(FILES, snapshot_key="next", digest="next", file_summaries={"latest": summaries})
+    request = world.build_request("latest", pattern="latest", time=2000)
+    state = apply_command(draft.state, SubmitRetrain(request, files), world.config, unix_time + 3)
+    assert state.retrains[request.compute_id()].is_runnable == is_accepted

@@ -91,3 +91,4 @@
 - [Disks that were briefly full counted as corrupt](temporarily-full-disks-are-marked-defective.md)
 - [A value that was damaged before its first read was served](unread-damage-is-served.md)
 - [A retrain that waits for disk space fills the disk that has room (partly open)](waiting-retrain-fills-healthy-disk.md)
+- [An emptied replica with the target's configuration blocked `replica apply`](emptied-replica-blocks-replica-apply.md)

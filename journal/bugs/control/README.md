@@ -187,3 +187,4 @@
 - [A window trained on sampled hours without the weight that had corrected them](window-omits-sampling-weight.md)
 - [A schedule whose names wrap around repeated a cancelled retrain](wrapping-schedule-repeats-cancelled-retrain.md)
 - [A retrain that yielded undid a later request](yielded-retrain-undoes-label-change.md)
+- [After an upgrade during a suspension, the resumed site's old files were published](upgrade-omits-suspended-site.md)

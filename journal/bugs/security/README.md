@@ -15,3 +15,4 @@
 - [Workers sent their tokens to a revoked relay](workers-send-tokens-to-revoked-relay.md)
 - [A write blocked for 120 s on one stalled connection](write-blocks-for-two-minutes-on-stalled-connection.md)
 - [With a wrong CA and one replica down, `follow_models` never raised](wrong-ca-hangs-follow-models-with-one-replica-down.md)
+- [Deleting `cache_directory` does not end a client's `NotFoundError` (open)](deleted-cache-keeps-error.md)

@@ -215,7 +215,8 @@ class ChannelReader:
         if self._cache:
             message = (
                 f"{self._cache.directory} has version {version}, but the cluster publishes none as high: "
-                "the model was deleted, or cache_directory is another deployment's. Delete that directory"
+                "the model was deleted, or cache_directory is another deployment's. "
+                "Delete that directory, and create a new client"
             )
         else:
             message = f"this client has read version {version}, but the cluster has none as high: the model was deleted"

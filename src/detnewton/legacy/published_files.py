@@ -45,9 +45,10 @@ def _summarize_entries(logical_time: int, attempt: Attempt, entries: Sequence[Fi
     """
     assert attempt.files
     end_time_ns = int(attempt.rounds[-1].committed_at * 1e9)
+    bound = FileSummary(logical_time, _MIN_TIME_NS, end_time_ns, ())
     if entries and all(entry.version.isdecimal() for entry in entries):  # Unlike an ETag, it is the modification time.
         summaries = summarize_files(logical_time, ((entry, int(entry.version)) for entry in entries))
     else:
-        sites = attempt.files.site_keys or [""]
-        summaries = dict.fromkeys(sites, FileSummary(logical_time, _MIN_TIME_NS, end_time_ns, ()))
+        summaries = dict.fromkeys(attempt.files.site_keys or [""], bound)
+    summaries = dict.fromkeys(attempt.files.suspended_sites, bound) | summaries
     return {site: replace(item, marker_time_ns=end_time_ns) for site, item in summaries.items()}

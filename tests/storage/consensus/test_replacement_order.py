@@ -1,7 +1,7 @@
 """The order in which a change of the replica set adds and removes replicas."""
 
 import itertools
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, Mock, call
 
 import pytest
 
@@ -55,3 +55,19 @@ async def test_changes_keep_the_healthy_replicas_and_grow_only_after_the_last_re
                     assert len(names) <= initial_count + 1
                 membership.adopt_membership(change)
             assert set(membership.current.replicas) == set(target)
+
+
+@pytest.mark.parametrize(("stored_generation", "expected_count"), [(0, 1), (1, 0)])
+async def test_change_sends_the_membership_to_a_member_that_has_lost_it(tmp_path, stored_generation, expected_count):
+    """The emptied `c` has the target's configuration, which names no other current member that it could ask."""
+    membership = MembershipTracker(ConsensusConfig(replicas := build_replicas("abc")), tmp_path)
+    membership.adopt_membership(Membership(replicas, 1))
+    reports = {
+        "b": Report("b", "", Phase.VOTING, has_quorum=True, stored_generation=1),
+        "c": Report("c", "", Phase.WAITING, Disk(None), stored_generation=stored_generation),
+    }
+    peers = AsyncMock(membership=membership, urls=dict.fromkeys("bc"), apply_moves=lambda item: item)
+    peers.collect_reports.return_value = reports
+    with pytest.raises(ChangeDelayedError, match="replica c is not ready"):
+        await Reconfiguration(AsyncMock(), peers, None, list, 1.0).plan_change(build_replicas("cde"), [])
+    assert peers.fetch_outside_report.await_args_list == [call(replicas[2], sends_membership=True)] * expected_count

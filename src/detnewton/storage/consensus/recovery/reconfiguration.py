@@ -130,6 +130,10 @@ class Reconfiguration:
             elif report is None:
                 raise ChangeDelayedError(f"replica {name} does not answer; {_STOPPED_HINT} {name}")
             elif not report.has_quorum or report.stored_generation != current.generation:
+                # An emptied replica that has the target's configuration may know no other member to ask.
+                if report.stored_generation < FIRST_GENERATION:
+                    replica = self._peers.apply_moves(next(item for item in current.replicas if item.name == name))
+                    await self._peers.fetch_outside_report(replica, sends_membership=True)
                 raise ChangeDelayedError(f"replica {name} is not ready")
         if self.membership.stored_generation != current.generation:
             raise ChangeDelayedError(f"replica {self._peers.caller.name} is not ready")
