@@ -1,4 +1,4 @@
-# After a site was resumed, healthy hours were rejected for a default value
+# After a site was resumed, healthy hours were rejected for a default value (partly open)
 
 **Found by** the scenario `suspend_lost_site` of `make faults FAULT_OPTIONS="--clusters 0 --seed 43"`. It failed in 6 of 10 runs, in 5 of 9 at `5eeca016`, and in 5 of 10 in release 0.5.0, there once for another reason.
 
