@@ -11,6 +11,7 @@ from detnewton import Client
 from detnewton.client.endpoint import Endpoint
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.deployment import load_config
+from detnewton.security.credentials import CredentialLayout
 from testing.commands import COMMAND, run_command, run_successfully
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.processes import run_process
@@ -44,13 +45,16 @@ class Deployment:
     def create_client(self):
         return Client(load_config(self.config_path).get_replica_urls(), self.token, ca_file=self.ca_file)
 
-    def read_start_decision(self):
+    def iterate_readiness_responses(self):
         for url in load_config(self.config_path).get_replica_urls():
             with suppress(OSError):
                 endpoint = Endpoint(url, self.token, self.ca_file)
-                response = endpoint.send_request("GET", "/readyz", None, connect_seconds=5, response_seconds=5)
-                if response.status == 200 or REFUSAL.encode() in response.body:
-                    return "started" if response.status == 200 else "refused"
+                yield endpoint.send_request("GET", "/readyz", None, connect_seconds=5, response_seconds=5)
+
+    def read_start_decision(self):
+        for response in self.iterate_readiness_responses():
+            if response.status == 200 or REFUSAL.encode() in response.body:
+                return "started" if response.status == 200 else "refused"
         return None
 
 
@@ -98,6 +102,33 @@ def test_empty_replicas_start_only_if_a_majority_has_its_first_machine(
         deployment.replace_replica(name, has_new_address)
     with deployment.run_replicas():
         assert wait_until(deployment.read_start_decision) == ("refused" if replaced_count > 1 else "started")
+
+
+def test_copies_of_the_archive_start_no_second_etcd_cluster_unless_they_are_restored(create_deployment, tmp_path):
+    """Each disk has the archive alone, as after a copy from a replica that has not stated the set of replicas."""
+    deployment = create_deployment(3)
+    directories = [item.data_directory for item in load_config(deployment.config_path).coordinators]
+    with deployment.run_replicas():
+        deployment.create_client().set_schedule(interval_seconds=1234)
+    for name, directory in zip(deployment.names, directories, strict=True):
+        shutil.rmtree(directory / "consensus")
+        replica_directory = CredentialLayout(deployment.directory / "credentials").get_replica_directory(name)
+        (replica_directory / "predecessors.json").write_text('["former"]')
+
+    def read_final_reason():
+        reasons = (response.body.decode() for response in deployment.iterate_readiness_responses())
+        return next((reason for reason in reasons if "former may" in reason or "store is stale" in reason), None)
+
+    with deployment.run_replicas():
+        assert "former may still belong to it" in wait_until(read_final_reason)
+
+    run_successfully("backup", "--state-directory", directories[0].parent, "--output", tmp_path / "b", "--allow-stale")
+    for directory in directories:
+        shutil.rmtree(directory)
+    for directory in directories[:2]:  # The third replica copies the restored history.
+        run_successfully("restore", tmp_path / "b", "--data-directory", directory, "--minimum-version=0")
+    with deployment.run_replicas():
+        assert deployment.create_client().get_schedule().settings.interval_seconds == 1234
 
 
 @expect_known_issue("an empty disk with the same address and credentials equals a first start")

@@ -12,7 +12,12 @@ from detnewton.nodes.coordinator.http.application import create_application
 from detnewton.nodes.coordinator.http.listener import serve_http
 from detnewton.nodes.coordinator.leadership.leader import Leader
 from detnewton.nodes.coordinator.replica import Replica
-from detnewton.nodes.coordinator.replica_set import check_empty_start, check_single_start, follow_replica_set
+from detnewton.nodes.coordinator.replica_set import (
+    check_copied_start,
+    check_empty_start,
+    check_single_start,
+    follow_replica_set,
+)
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
 from detnewton.observability.logs import LogFormat, configure_logging
 from detnewton.observability.metrics import CoordinatorMetrics
@@ -73,12 +78,16 @@ async def open_replica(config: DeploymentConfig, name: str, config_path: Path | 
         # Consensus locks the data directory, so the history is opened second, and its first use waits for that.
         opened_history: asyncio.Future[History] = asyncio.get_running_loop().create_future()
 
-        def check_new_deployment() -> None:
+        def check_start(has_commit: bool) -> None:
             assert consensus.reconfiguration is not None
-            check_empty_start(consensus.reconfiguration.membership.current, predecessors, replaced_names)
+            membership = consensus.reconfiguration.membership.current
+            if has_commit:
+                check_copied_start(membership, predecessors)
+            else:
+                check_empty_start(membership, predecessors, replaced_names)
 
         async def catch_up_history(force: bool) -> None:
-            await (await asyncio.shield(opened_history)).catch_up(force=force, check_empty_start=check_new_deployment)
+            await (await asyncio.shield(opened_history)).catch_up(force=force, check_start=check_start)
 
         consensus = await stack.enter_async_context(
             open_consensus(

@@ -37,6 +37,15 @@ def check_empty_start(membership: Membership, predecessors: set[str], replaced_n
         )
 
 
+def check_copied_start(membership: Membership, predecessors: set[str]) -> None:
+    """A copy of the archive does not show the set of replicas, so it starts no etcd cluster without `predecessors`."""
+    if membership.generation < FIRST_GENERATION and (absent_names := predecessors - set(membership.list_names())):
+        raise HistoryUnavailableError(
+            f"no replica has stated the set of replicas, and {', '.join(sorted(absent_names))} may still belong to it: "
+            "run `detnewton replica apply` with the URL of a running replica. If none can run, restore a backup"
+        )
+
+
 def check_single_start(config: DeploymentConfig, name: str) -> None:
     """Apply `check_empty_start` to a single replica. It creates no file, so that `restore` accepts the directory."""
     index, directory = VersionIndex(config.get_coordinator(name).data_directory), config.security.directory

@@ -57,6 +57,10 @@ class Head(Document, frozen=True, kw_only=True):
         """`cluster_id` without its nonce. Only a restore changes it."""
         return "".join(self.cluster_id.partition(PROVISIONAL_SUFFIX)[:2])
 
+    @property
+    def is_provisional(self) -> bool:
+        return self.cluster_id.endswith(PROVISIONAL_SUFFIX)
+
     def is_foreign_to(self, cluster_id: str | None) -> bool:
         """A disk with a provisional id holds only the backup, which precedes each history whose id extends that one."""
         if cluster_id is None or self.committed_cluster_id is None:
@@ -67,7 +71,7 @@ class Head(Document, frozen=True, kw_only=True):
 
     def finalize_cluster_id(self, nonce: str) -> "Head":
         """Append `nonce` to a provisional `cluster_id`, unless a replica may still compare ids for equality."""
-        if self.cluster_id.endswith(PROVISIONAL_SUFFIX) and self.cluster_version >= _NONCE_CLUSTER_VERSION:
+        if self.is_provisional and self.cluster_version >= _NONCE_CLUSTER_VERSION:
             return msgspec.structs.replace(self, cluster_id=self.cluster_id + nonce)
         return self
 
