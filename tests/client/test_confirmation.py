@@ -199,6 +199,18 @@ def test_read_continues_with_the_successor_of_a_pruned_version(replica, read_mod
     assert (read_model(client).version, client.is_model_confirmed()) == (6, True)
 
 
+@pytest.mark.parametrize("mode", ["plain", "allow_unconfirmed", "cache_directory"])
+def test_new_follower_waits_if_its_first_model_is_deleted_and_pruned_during_the_download(replica, tmp_path, mode):
+    options = {"allow_unconfirmed": mode != "plain", "cache_directory": tmp_path if mode == "cache_directory" else None}
+    client, replica.before_download = Client(replica.url, TOKEN, **options), lambda: setattr(replica, "model", None)
+    assert client.wait_for_model(timeout_seconds=0) is None
+    replica.model = build_id_model(6)
+    with pytest.raises(NotFoundError):
+        client.get_model()
+    replica.model, replica.before_download = build_id_model(7), lambda: None
+    assert client.wait_for_model(timeout_seconds=0) == replica.model
+
+
 def test_response_that_is_cut_at_any_byte_fails_over(replica):
     for offset in range(150):
         replica.cut_offsets = [offset]
@@ -294,7 +306,7 @@ def test_isolated_replica_does_not_restore_a_model_whose_deletion_was_confirmed(
     assert client.get_model() == replica.model
 
 
-def create_ordered_client(monkeypatch, request_order, poll_order):
+def create_ordered_client(monkeypatch, request_order, poll_order, **options):
     """Return a client with `allow_unconfirmed` that tries the replicas in the given orders."""
     orders = iter([[item.url for item in order] for order in (request_order, poll_order)])
 
@@ -303,7 +315,7 @@ def create_ordered_client(monkeypatch, request_order, poll_order):
         return _EndpointOrder(sorted(endpoints, key=lambda endpoint: urls.index(endpoint.url)))
 
     monkeypatch.setattr("detnewton.client.failover._EndpointOrder", create_order)
-    return Client([item.url for item in request_order], TOKEN, timeout_seconds=0, allow_unconfirmed=True)
+    return Client([item.url for item in request_order], TOKEN, timeout_seconds=0, allow_unconfirmed=True, **options)
 
 
 @pytest.mark.parametrize("has_version_header", [False, True])
@@ -373,3 +385,14 @@ def test_deleting_another_deployments_cache_ends_the_error(replica, tmp_path):
     with suppress(NotFoundError):
         model = client.get_model()
     check_expectation(model == replica.model, model)
+
+
+@expect_known_issue("an unconfirmed model is saved before the other replicas have answered")
+def test_empty_cache_does_not_receive_a_model_that_the_quorum_has_deleted(
+    replica, isolated_replica, monkeypatch, tmp_path
+):
+    monkeypatch.setattr("detnewton.client.failover.HEDGE_DELAY_SECONDS", 60)
+    replica.model, replicas = None, [isolated_replica, replica]
+    with pytest.raises(NotFoundError):
+        create_ordered_client(monkeypatch, replicas, replicas, cache_directory=tmp_path).get_model()
+    check_expectation(not (paths := list(tmp_path.rglob("model.json"))), paths)

@@ -16,3 +16,5 @@
 - [A write blocked for 120 s on one stalled connection](write-blocks-for-two-minutes-on-stalled-connection.md)
 - [With a wrong CA and one replica down, `follow_models` never raised](wrong-ca-hangs-follow-models-with-one-replica-down.md)
 - [Deleting `cache_directory` does not end a client's `NotFoundError` (open)](deleted-cache-keeps-error.md)
+- [A new follower ended if its first id model was deleted and pruned during the download](pruned-first-model-ends-follower.md)
+- [An empty `cache_directory` can receive a deleted model (open)](empty-cache-receives-deleted-model.md)

@@ -14,4 +14,5 @@ After a poll's unconfirmed answer the client asks every replica, and after a wit
 **Test.** `test_follower_drops_an_isolated_replicas_model_that_the_quorum_has_deleted` in `tests/client/test_confirmation.py`.
 
 **Cost.** After an unconfirmed answer, that read asks each other replica once, for up to `request_timeout_seconds` each. It happens only after an empty answer or a pruned file.
-A follower gets an unconfirmed model up to 4 s later, by the timeouts of that read. Neither time was measured.
+In two runs with two of three replicas paused, a follower got an unconfirmed version after 3 to 7.5 s instead of 0 to 4.5 s. After a deletion that it had seen, `get_model` raised after 9 s instead of 3,
+and `wait_for_model` raised `UnavailableError`, as in any outage, where it had returned None.

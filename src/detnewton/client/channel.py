@@ -108,7 +108,7 @@ class ChannelReader:
                         return model
                 model = self._poll_current_model(after, wait_seconds)
         except _WithdrawalError:
-            if self._cache:
+            if self._cache and self._newest:
                 raise
             return None
         return model if model is not None and is_new(model) else None
@@ -129,19 +129,20 @@ class ChannelReader:
         query = {**self._query, "after": after, "allow_unconfirmed": "true" if allows_unconfirmed else None}
         return {name: value for name, value in query.items() if value is not None}
 
-    def _read_current_model(self) -> Model:
-        pruned_version = 0
+    def _read_current_model(self, pruned_version: int = 0) -> Model:
         while True:
             seen_version = self.get_seen_version()
             response = self._pool.read(
                 self._path,
-                self._build_query(seen_version - 1 if seen_version else None),
+                self._build_query(max(seen_version - 1, 0) if seen_version or pruned_version else None),
                 is_stale=_may_be_stale if seen_version else lambda response: False,
                 report_failure=self._limit_confirmation,
             )
             if response.status == HTTPStatus.NO_CONTENT:
                 if seen_version != self.get_seen_version():  # Another thread's model may be newer than this answer.
                     continue
+                if not seen_version:
+                    raise _WithdrawalError(f"the model was deleted during the download of version {pruned_version}")
                 raise self._record_withdrawal(seen_version)
             try:
                 return self._record_response(response)
@@ -159,18 +160,16 @@ class ChannelReader:
         seen_version = self.get_seen_version()
         for response in self._pool.iterate_responses(self._path, self._build_query(max(seen_version - 1, 0))):
             if response.status == HTTPStatus.NO_CONTENT:
-                if seen_version != self.get_seen_version():  # This answer may precede that version's publication.
-                    return self._read_available_model()
                 if seen_version:
-                    error = self._record_withdrawal(seen_version)
+                    withdrawal = self._record_withdrawal(seen_version)
                     if self._cache:
-                        raise error
+                        raise withdrawal
                 return None
             try:
                 model = self._record_response(response, follows_read=UNCONFIRMED_HEADER in response.headers)
-            except _PrunedVersionError:
+            except _PrunedVersionError as error:
                 with suppress(UnavailableError):
-                    return self._read_current_model()
+                    return self._read_current_model(error.version)
                 break
             except NotFoundError:
                 continue
@@ -198,8 +197,8 @@ class ChannelReader:
         if response.status != HTTPStatus.NO_CONTENT:
             try:
                 model = self._record_response(response)
-            except _PrunedVersionError:
-                return self._read_current_model()
+            except _PrunedVersionError as error:
+                return self._read_current_model(error.version)
             return self._read_available_model() if UNCONFIRMED_HEADER in response.headers else model
         is_current = self.is_confirmed and response.headers[CHANNEL_VERSION_HEADER] == str(seen_version)
         if held is not None and not is_current:
