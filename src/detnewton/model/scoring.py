@@ -132,17 +132,25 @@ def _get_column_names(rows: Any) -> list[Any] | None:
 
 
 def _convert_named_rows(rows: Any, required_names: Sequence[str]) -> dict[str, list[Any]] | None:
-    """Return the columns of one row, or of a sequence of rows, that names its cells although it is a sequence."""
+    """Return the columns of one row that is a sequence with names, or of a sequence of such rows or of mappings."""
     items = [rows] if _get_cell_names(rows) or not isinstance(rows, Sequence) else rows
     if not (items and (names := _get_cell_names(items[0]))):
         return None
-    if any(_get_cell_names(item) != names for item in items):
-        raise InputError(f"every row must have the first row's columns {names}")
+    cell_rows = [_get_cells(item, names) for item in items]
     if len(set(names)) < len(names):
         used_names = {fold_column_name(name) for name in required_names}
         used_names |= {name[:index] for name in used_names for index, character in enumerate(name) if character == "."}
         _check_columns([name for name in names if fold_column_name(str(name)) in used_names], names)
-    return dict(zip(names, map(list, zip(*items, strict=True)), strict=True))
+    return dict(zip(names, map(list, zip(*cell_rows, strict=True)), strict=True))
+
+
+def _get_cells(row: Any, names: list[str]) -> Any:
+    """Return the cells of `row` in the order of `names`. Only a mapping may have another order."""
+    if (row_names := _get_cell_names(row)) == names:
+        return row.values() if isinstance(row, Mapping) else row
+    if isinstance(row, Mapping) and set(row_names) == set(names) and len(row_names) == len(set(names)):
+        return [row[name] for name in names]
+    raise InputError(f"every row must have the first row's columns {names}")
 
 
 def _get_cell_names(row: Any) -> list[str]:
@@ -151,7 +159,7 @@ def _get_cell_names(row: Any) -> list[str]:
     A Series has names only if its index has text.
     """
     if isinstance(row, Mapping):
-        return []
+        return list(row)
     if hasattr(row, "iloc"):
         names = list(row.index) if row.ndim == 1 else []
         return names if any(isinstance(name, str) for name in names) else []
