@@ -52,6 +52,8 @@ def test_csv_file_scores_as_its_parquet_file(tmp_path, last_id, writer_names):
         ("0.25", "3,0", None),
         ("0.25", "3e00", None),
         ("0.25", "3.5e+00", None),
+        ("0.25", "3.0E0", "3"),
+        ("0.25", "30e-1", None),
     ],
 )
 def test_trained_spelling_and_other_texts_are_not_taken_for_an_integer(tmp_path, number, cell, expected_id):
@@ -65,7 +67,27 @@ def test_trained_spelling_and_other_texts_are_not_taken_for_an_integer(tmp_path,
 
 
 @pytest.mark.parametrize(
-    ("trained_id", "cell"), [(1234570, f"{1234567:g}"), (2**53, f"{2**53 + 1:.18e}")], ids=["digits", "float64"]
+    ("trained_id", "cell"),
+    [
+        (12345678, "1.2345678E7"),
+        (-23456789029, "-2.3456789029E10"),
+        (12345678, "1.2345678E+7"),
+        (12345678, "1.2345678e+007"),
+    ],
+)
+def test_exponent_needs_neither_a_sign_nor_two_digits_after_a_fraction(tmp_path, trained_id, cell):
+    rows = pa.table({"x": np.arange(90) % 7, "ad": [trained_id, 5] * 45, "label": [1, 0] * 45})
+    pq.write_table(rows, tmp_path / "rows.parquet")
+    model = train_model(tmp_path / "rows.parquet", ids=("ad",), id_l2=1e-3)
+    (path := tmp_path / "rows.csv").write_text(f"x,ad,label\n0,{cell},1\n0,{cell},0\n")
+    margin = model.intercept + model.find_id_coefficient("ad", trained_id)
+    assert compute_loss(model, path) == pytest.approx(np.logaddexp(0, [margin, -margin]).mean(), rel=1e-6)
+
+
+@pytest.mark.parametrize(
+    ("trained_id", "cell"),
+    [(1234570, f"{1234567:g}"), (2**53, f"{2**53 + 1:.18e}"), (87654320, "8.765432E7")],
+    ids=["digits", "float64", "java_float32"],
 )
 def test_rounded_spelling_does_not_get_the_coefficient_of_another_id(tmp_path, trained_id, cell):
     rows = pa.table({"x": np.arange(90) % 7, "ad": [trained_id, 5] * 45, "label": [1, 0] * 45})

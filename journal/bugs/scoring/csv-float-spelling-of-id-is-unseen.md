@@ -4,7 +4,7 @@
 - **Symptom:** A data frame holds integer ids with a null as floats. pandas with a decimal comma wrote `117,0`, and Arrow `2.3456789029e+10`. Scores differed from those of the Parquet file by up to 0.30, without an error.
 - **Cause:** Ids have the identity of text, whose only float spelling is `117.0`. A model does not record that its ids were integers.
 - **Fix:** When a CSV file is scored, such a cell that is unseen is looked up as its integer, like [a decimal of another scale](widened-decimal-hides-trained-ids.md). A trained spelling keeps its coefficient.
-  It must have the units digit and be below 2^53. The exponent must have a sign, and `117,0` counts only if no column's first rows show a decimal point, or with `--decimal ,`.
+  It must have the units digit and be below 2^53. The exponent must have a sign or [follow a fraction](java-float-spelling-of-id-is-unseen.md), and `117,0` counts only if no column's first rows show a decimal point, or with `--decimal ,`.
 - **Failed attempt:** The first fix accepted every exponent form. `%g` writes 1234567 as `1.23457e+06`, which then scored as the id 1234570: 0.876 instead of 0.135, or 0.512 as unseen.
 - **Open:** Arrow omits trailing zeros, so its `2.3456789e+10` cannot be told from a rounded id, and stays unseen. `test_id_whose_trailing_zeros_arrow_omits_is_found` is an expected failure.
 - **Test:** `tests/ids/test_float_spellings.py`.

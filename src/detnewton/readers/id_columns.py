@@ -18,8 +18,8 @@ from detnewton.readers.csv.header import ENCODING_ADVICE
 from detnewton.readers.file_context import TEXT_TYPES, TextFormat, convert_to_text
 from detnewton.readers.table_file import RowSpan, TableFile, read_column_parts
 
-_EXPONENT_FORM = r"[0-9]{1,40}(?:[.,][0-9]{1,40})?[eE]\+[0-9]{2}"
-"""As C's `printf` writes a float of at least 1. Without the sign, 12e45 is a hexadecimal hash."""
+_EXPONENT_FORM = r"(?:[0-9]{1,40}(?:[.,][0-9]{1,40})?[eE]\+|[0-9][.,][0-9]{1,40}[eE])[0-9]{1,3}"
+"""As C or Java writes a float of at least 1. Without a sign or a fraction, 12e45 is a hexadecimal hash."""
 
 
 def read_id_parts(span: RowSpan, column: IdColumn, is_scored: bool = False) -> Iterator[IdCells | FieldEntries]:
