@@ -18,6 +18,8 @@ def factorize_column(column: pa.Array | pa.ChunkedArray) -> tuple[Iterator[Any],
     """Return Python values, with text as bytes, and each row's index among them. A value may repeat or have no row."""
     if pa.types.is_float16(column.type):
         column = column.cast(pa.float32())
+    elif pa.types.is_decimal32(column.type) or pa.types.is_decimal64(column.type):
+        column = column.cast(pa.decimal128(column.type.precision, column.type.scale))
     if not pa.types.is_dictionary(column.type):
         column = column.dictionary_encode()
     dictionaries: list[pa.Array] = []
