@@ -21,6 +21,7 @@ from pyiceberg.transforms import DayTransform, HourTransform, IdentityTransform,
 from detnewton.errors import InputError
 from detnewton.evaluation.evaluator import evaluate_files
 from detnewton.formats.settings import DataSettings
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.models import build_model
 from testing.tables import assert_optimum, create_rows, train_model
 
@@ -363,3 +364,19 @@ def test_csv_decimals_that_share_a_float64_are_compared_exactly(tmp_path, delimi
     text = "\n".join(["x,label,key,other", *lines, ""])
     (tmp_path / "rows.csv").write_text(text.replace(",", delimiter).replace(".", decimal))
     assert evaluate_files(MODEL, str(tmp_path), DataSettings(where=where)).row_count == expected_count
+
+
+def count_selected_cells(directory, cell, where):
+    (directory / "rows.csv").write_text(f"x,label,key\n1,0,{cell}\n1,1,{cell}\n1,0,2.5\n1,1,2.5\n")
+    return evaluate_files(MODEL, str(directory), DataSettings(where=f"{where} OR key = 2.5")).row_count - 2
+
+
+@pytest.mark.parametrize("cell", [f"{0.1:.17g}", f"{0.1:.20f}", f"{0.1:.18e}", "0.1000000000000000055"])
+def test_long_spelling_of_a_float_equals_its_shortest_one(tmp_path, cell):
+    assert count_selected_cells(tmp_path, cell, "key = 0.1") == 2
+
+
+@expect_known_issue("a long decimal has the same text as a float that was written with many digits")
+def test_csv_decimal_that_rounds_to_a_literal_differs_from_it(tmp_path):
+    row_count = count_selected_cells(tmp_path, "1.000000000000000001", "key = 1")
+    check_expectation(row_count == 0, row_count)
