@@ -46,6 +46,7 @@ class CsvHeader:
     delimiter: str
     has_initial_spaces: bool
     """A space follows every delimiter of the header, so the spaces at the start of a cell are not part of it."""
+    has_quoted_names: bool
     sample_rows: list[list[str]]
     line_count: int
     """Lines before the first row. Like `byte_count`, it includes any title."""
@@ -107,6 +108,7 @@ def read_header(file: DataFile, dialect: CsvDialect) -> CsvHeader:
         names=[name.strip() for name in header.fields],
         delimiter=delimiter,
         has_initial_spaces=0 < unquoted.count(delimiter) == unquoted.count(f"{delimiter} "),
+        has_quoted_names='""' in unquoted.rstrip("\r\n").split(delimiter),
         sample_rows=list(itertools.islice(rows, _SAMPLE_CELL_COUNT // len(header.fields) + 1)),
         line_count=header.stop_line,
         byte_count=sum(map(len, raw_lines[: header.stop_line])),

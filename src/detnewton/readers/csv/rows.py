@@ -19,8 +19,10 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from detnewton.errors import InputError
+from detnewton.model.arrow_arrays import convert_to_arrow, convert_to_numpy
 from detnewton.model.cell_text import NUMBER, is_missing_number
 from detnewton.readers.csv.header import BLANK_CHARACTERS, END_OF_FILE_CHARACTER, LINE_COLUMN, CsvHeader, EmptyRows
+from detnewton.readers.csv.literal_quotes import LiteralQuoteCheck
 from detnewton.readers.csv.quoting import (
     FileQuoting,
     Quoting,
@@ -49,11 +51,14 @@ def read_batches(
     names: list[str],
     empty_rows: EmptyRows,
     get_quoting: Callable[[], FileQuoting],
+    may_lack_quoting: bool,
 ) -> Iterator[pa.RecordBatch]:
     """Yield `names` as strings that are not validated as UTF-8, and `LINE_COLUMN`. `source` is from `open_text`.
 
     `get_quoting` returns `read_quoting` of the file, and is called only if a block may have an escape sequence.
+    With `may_lack_quoting`, the rows pass `LiteralQuoteCheck`.
     """
+    quote_check = LiteralQuoteCheck(header, names)
     parse_block = partial(_parse_block, header=header, names=names, get_quoting=get_quoting)
     next_line = header.line_count + 1
     with ThreadPoolExecutor(_PARSER_THREAD_COUNT) as executor:
@@ -65,9 +70,11 @@ def read_batches(
             if block.first_line == next_line:
                 table, next_line = future.result()
             elif remainder := block.skip_to_line(next_line):  # The previous block's last row continued in this one.
-                table, next_line = parse_block(remainder)
+                table, next_line = parse_block(block := remainder)
             else:
                 continue
+            if may_lack_quoting and table.num_rows and block.has_quote():
+                quote_check.check_rows(*block.select_row_lines(table[LINE_COLUMN], next_line))
             yield from table.to_batches()
 
 
@@ -205,6 +212,15 @@ class _Block:
         indexes = pc.indices_nonzero(pc.match_substring_regex(self._lines, build_escape_line_pattern(self._header)))
         return TextBlock(self._content, int(self.offsets[self.line_count]), self.offsets[indexes.to_pylist()].tolist())
 
+    def has_quote(self) -> bool:
+        return b'"' in self._content
+
+    def select_row_lines(self, start_lines: pa.ChunkedArray, stop_line: int) -> tuple[pa.Array, np.ndarray]:
+        """Return the lines that are whole rows, and their numbers. The rows start on `start_lines`."""
+        numbers = convert_to_numpy(start_lines.combine_chunks(), np.dtype(np.int64), 0)
+        numbers = numbers[np.diff(numbers, append=stop_line) == 1]
+        return self._lines.take(convert_to_arrow(numbers - self.first_line)), numbers
+
     def may_have_escapes(self) -> bool:
         if self._delimiter == "\t":
             return bool(re.search(rb"\\(?!N)", self._content))
@@ -220,7 +236,7 @@ class _Block:
 
     def find_irregular_lines(self) -> list[int]:
         is_irregular = pc.match_substring_regex(self._lines, f"^[{re.escape(self._blank_characters)}]*$")
-        if b'"' in self._content:
+        if self.has_quote():
             field = f'(?:"(?:[^"]|"")*"|[^"{re.escape(self._delimiter)}]*)'
             pattern = rf"^{field}(?:{re.escape(self._delimiter)}{field})*[\r\n]*$"
             is_irregular = pc.or_(is_irregular, pc.invert(pc.match_substring_regex(self._lines, pattern)))

@@ -58,10 +58,11 @@ def open_csv(file: DataFile, dialect: CsvDialect, empty_rows: EmptyRows, max_spa
         from detnewton.readers.csv.rows import read_batches  # It imports `pyarrow.compute`, which takes 40 ms.
 
         stored_names = [name for name in names if name != LINE_COLUMN]
+        has_quoting = header.has_quoted_names or dialect.escapes in ("none", "quoted")
+        may_lack_quoting = header.delimiter == "\t" and not has_quoting
         with open_text(file, dialect) as source:
-            yield from merge_batches(
-                read_batches(source, header, stored_names, empty_rows, get_quoting), 0, max_span_bytes
-            )
+            batches = read_batches(source, header, stored_names, empty_rows, get_quoting, may_lack_quoting)
+            yield from merge_batches(batches, 0, max_span_bytes)
 
     return restore_text_table(TableFile(file.path, pa.schema(fields, {_FORMAT_KEY: content}), read_spans))
 
