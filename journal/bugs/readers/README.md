@@ -135,9 +135,11 @@
 - [The categories `1.1` and `1.10` merged if they were in different files](version-strings-merge.md)
 - [`where` refused a table's file that predates one of its columns](where-refuses-a-file-before-its-column.md)
 - [`where` refused a list of ids that was stored as string views](where-refuses-list-of-views.md)
-- [`where` compared long decimals of a CSV file as floats](where-rounds-long-decimal-text.md)
+- [`where` compared long decimals of a CSV file as floats (open below 2^53)](where-rounds-long-decimal-text.md)
 - [After Delta widened a decimal's scale, each value had two ids](widened-decimal-has-two-ids.md)
 - [A window found no older hour if the key was a double](window-of-a-double-key-finds-no-older-hour.md)
 - [A window omitted the repeated hour of daylight saving time](window-omits-the-repeated-hour.md)
 - [The number of workers decided whether `1.1` and `1.10` merged](worker-count-merges-categories-of-one-file.md)
 - [An S3 request that waited behind others failed its file (partly open)](queued-s3-request-fails-its-file.md)
+- [decimal32 and decimal64 columns were refused as possibly corrupt](narrow-decimal-is-refused.md)
+- [The quotes around a cell of a TSV file without quoting were removed (partly open)](tsv-quotes-are-removed.md)

@@ -96,3 +96,5 @@
 - [A window had two ids for one value if its snapshots differed in the column's type](window-has-two-ids-for-one-value.md)
 - [`revert_model` returned an id model that could not score](written-id-model-cannot-score.md)
 - [The texts `1.000` and `1` are one category (open)](zero-decimals-merge-categories.md)
+- [A list of mappings was scored as a matrix of its keys](list-of-mappings-scores-its-keys.md)
+- [An id in Java's float spelling scored as unseen](java-float-spelling-of-id-is-unseen.md)
