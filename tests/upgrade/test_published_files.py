@@ -77,7 +77,10 @@ def test_objects_must_be_written_after_the_last_round(file_time, marker_time, is
 
 @pytest.mark.parametrize(("file_time", "is_accepted"), [(1, True), (-1, False)])
 @pytest.mark.parametrize("version", ["1700000000000000000", '"etag"'])
-def test_files_of_a_site_that_was_suspended_must_be_written_after_the_last_round(version, file_time, is_accepted):
+@pytest.mark.parametrize("logical_time", [1000, 2000])
+def test_files_of_a_site_that_was_suspended_must_be_written_after_the_last_round(
+    logical_time, version, file_time, is_accepted
+):
     """`file_time` is in seconds after that round, whose listing has omitted the site east."""
     world, unix_time = World(), 1_800_000_000
     world.apply(SubmitRetrain(world.build_request("latest", pattern="latest", time=1000), FILES))
@@ -93,10 +96,10 @@ def test_files_of_a_site_that_was_suspended_must_be_written_after_the_last_round
     record_summaries(draft, retrain, attempt, [entry])
 
     summaries = {
-        site: FileSummary(2000, *[(unix_time + seconds) * 10**9] * 2, (key,))
+        site: FileSummary(logical_time, *[(unix_time + seconds) * 10**9] * 2, (key,))
         for key, (site, seconds) in enumerate([("west", 1), ("east", file_time)])
     }
     files = replace(FILES, snapshot_key="next", digest="next", file_summaries={"latest": summaries})
-    request = world.build_request("latest", pattern="latest", time=2000)
+    request = world.build_request("latest", pattern="latest", time=logical_time)
     state = apply_command(draft.state, SubmitRetrain(request, files), world.config, unix_time + 3)
     assert state.retrains[request.compute_id()].is_runnable == is_accepted

@@ -9,6 +9,11 @@
 **Fix.** While `replica apply` waits for a member that has stored no membership, the leader sends it one, after confirming its quorum. That member then rejoins as after any lost disk.
 It still stays unready until `replica apply` runs, which the new replicas' readiness checks advise.
 
+**Failed attempt.** The set was first sent without its history's id, so a restored replica adopted that of former replicas which still ran, and its cluster did not start. `test_sent_membership_is_adopted_only_within_its_history` shows it.
+A member that was killed between its copy and the storing of the set also showed [a second bug](copied-archive-starts-second-etcd-cluster.md).
+
+**Still open.** An emptied member of release 0.5.0 ignores the set. Restart it with the former configuration.
+
 **Rejected alternative.** Sending the membership with every poll needs no command, but a former machine without a quorum could then impose its set on an empty disk.
 
 **Test.** `test_change_sends_the_membership_to_a_member_that_has_lost_it` in `tests/storage/consensus/test_replacement_order.py`. On real processes, `replica apply` then succeeded in the one run that was made.

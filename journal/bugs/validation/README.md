@@ -125,7 +125,7 @@
 - [In a window of three or more, renumbered ids count as shuffled (open)](renumbered-ids-count-as-shuffled.md)
 - [A repeated sweep advised a promotion that was refused](repeated-sweep-advises-refused-promotion.md)
 - [Replaced units accepted any change of a newer column](replaced-units-accept-change-of-new-column.md)
-- [After a site was resumed, healthy hours were rejected for a default value (partly open)](resumed-site-counts-as-default-value.md)
+- [After a site was resumed, healthy hours were rejected for a default value (open)](resumed-site-counts-as-default-value.md)
 - [Retention let a repetition undo a revert if it kept an unfit hour](retention-lets-repetition-undo-revert.md)
 - [A revert deleted the verdict on rewritten files](revert-deletes-verdict.md)
 - [No revert reached a model whose original entry was lost](revert-fails-after-lost-source-entry.md)

@@ -1,4 +1,4 @@
-# After a site was resumed, healthy hours were rejected for a default value (partly open)
+# After a site was resumed, healthy hours were rejected for a default value (open)
 
 **Found by** the scenario `suspend_lost_site` of `make faults FAULT_OPTIONS="--clusters 0 --seed 43"`. It failed in 6 of 10 runs, in 5 of 9 at `5eeca016`, and in 5 of 10 in release 0.5.0, there once for another reason.
 
@@ -11,34 +11,14 @@ deviation of 3.2, against about 1 in the others, so it moved both.
 The workload repeats six hours, which lie close to the check's limits. The first complete hour was rejected after 3 of the 6 that can end the suspension, and timing
 decides which one does. With seed 0, which `tests/faults/test_lost_site.py` uses, it was rejected after none.
 
-**Fix.** A snapshot may have added sites or shards if it has a site that the last accepted one lacks, or if that one had excluded splits. In a first window, the
-other snapshots take its role. The extreme of such a snapshot needs further evidence:
+**First failed attempt.** If a snapshot had a site that the last accepted one lacked, or that one was partial, an extreme needed further evidence: a repeated value in the workers' samples or,
+below 7% of the rows, an opposite extreme under half as distant. The scenario then passed in 12 of 12 runs. In 240 generated series that added a site, rejected healthy hours fell from 33 to 0,
+and rejected default values from 693 to 692 of 720. But a model that wrote none of the code had -99 in 4 to 6% of a log-normal column published after a partial model, because the column's own maximum
+was the opposite extreme. The log-loss rose by 8.5 to 8.9%. A wrong publication is worse than a rejection, so the change was undone.
 
-| Inferred share | Evidence |
-|---|---|
-| 7% or more | Some value of the column repeats in the workers' samples, as the default value would |
-| Less, which a sample can miss | The opposite extreme is under half as distant. A wider site extends both |
+**Second failed attempt.** The baseline kept the larger deviation while a recent site was absent. That passed a resumed site that has always had a constant of -99. But it also published an hour of the
+suspension with -99 in a sixth of the other sites' rows, and it did not help a new site or one that was down from the start.
 
-A default value that is the sampled mode counts as before. No format has changed.
+**What a fix needs.** The number of cells at each extreme, or moments for each site. Both change what workers send.
 
-**Measured.** The scenario passed in 12 of 12 runs. In 240 generated series a third site with another distribution was added, from six families:
-
-| Hours rejected for a default value | Before | After |
-|---|---|---|
-| Healthy | 33 | 0 |
-| With -999 in 3% of the rows | 214 | 213 |
-| In 5% | 239 | 239 |
-| In 15% | 240 | 240 |
-
-Every count of `benchmarks.gate_errors --first-seed 93000 --settings 6 --hours 16 --cells 2000000`, `gate_changes --first-seed 93100 --settings 3 --hours 8 --cells 2000000` and
-`gate_week --seed 93200 --campaigns 1000 --rows 100000` is unchanged. They add no site, so they show only that other hours keep their verdicts.
-
-**Cost.** In such a snapshot, a default value in under 7% of the rows can pass if the opposite extreme is at least half as distant.
-
-**Open.** A resumed site that has always had a distant constant, such as -99, is rejected until an override. So can be an added site whose values are distant, if the
-column has repeated values or the site has under 7% of the rows.
-
-**Failed attempt.** The baseline kept the larger deviation while a recent site was absent. That passed the resumed site with its constant. But it also published an hour of the
-suspension with -99 in a sixth of the other sites' rows, and it did not help a new site or one that was down from the start. A fix needs stored moments for each site.
-
-**Tests.** `tests/validation/test_added_sites.py`. The resumed site's constant is an expected failure.
+**Tests.** `tests/validation/test_added_sites.py` has expected failures for the healthy hours, and tests for the default values that the attempts published.

@@ -50,5 +50,6 @@ def _summarize_entries(logical_time: int, attempt: Attempt, entries: Sequence[Fi
         summaries = summarize_files(logical_time, ((entry, int(entry.version)) for entry in entries))
     else:
         summaries = dict.fromkeys(attempt.files.site_keys or [""], bound)
-    summaries = dict.fromkeys(attempt.files.suspended_sites, bound) | summaries
+    # This time has not listed a suspended site's files, so they may be of an earlier one.
+    summaries = dict.fromkeys(attempt.files.suspended_sites, replace(bound, logical_time=logical_time - 1)) | summaries
     return {site: replace(item, marker_time_ns=end_time_ns) for site, item in summaries.items()}

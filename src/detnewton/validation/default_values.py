@@ -28,10 +28,6 @@ _MIN_SENTINEL_SHARE, _MIN_SENTINEL_DISTANCE = 0.02, 10.0
 """A value that is this many accepted deviations from the mean erases the slope, even in a minority of the rows."""
 _MIN_SENTINEL_VARIANCE_RATIO = 0.9
 """Of the variance that it would cause. Cells that are spread up to the extreme cause less."""
-_MIN_OPPOSITE_DISTANCE_RATIO = 0.5
-"""Of the distances of both extremes from the accepted mean. From it on, the column has widened in both directions."""
-_MIN_SAMPLED_SHARE = 0.07
-"""A value with this share is nearly certain to repeat in the sample for the modes."""
 _MAX_AGE = 168
 """The number of accepted snapshots for which a majority value is remembered."""
 
@@ -61,8 +57,6 @@ class ColumnProfiles(NamedTuple):
     """True for the features of the categorical columns."""
     margin_cost: float
     """The relative increase of the log-loss for an error of variance 1 in the margins."""
-    has_added_sources: bool = False
-    """The snapshot may have a site or shard that the compared snapshots lack, whose rows change the moments."""
 
 
 class _Accepted(NamedTuple):
@@ -81,9 +75,7 @@ class _Accepted(NamedTuple):
     """The accepted snapshots since one majority value followed another, as those of an hour of the day do."""
 
 
-def build_profiles(
-    statistics: ColumnStatistics, modes: ColumnModes, feature_names: list[str], has_added_sources: bool = False
-) -> ColumnProfiles:
+def build_profiles(statistics: ColumnStatistics, modes: ColumnModes, feature_names: list[str]) -> ColumnProfiles:
     moments, click_rate = statistics.moments, statistics.click_rate
     values, shares = np.full(len(feature_names), np.nan), np.zeros(len(feature_names))
     columns, *entries = modes.get_entries()
@@ -110,8 +102,7 @@ def build_profiles(
         arrays = np.column_stack(fields).astype(np.float32).astype(np.float64)
     margin_cost = _compute_margin_cost(click_rate)
     is_category = np.pad(is_category, (0, len(mode_names)))
-    names = [*feature_names, *mode_names]
-    return ColumnProfiles._make([names, *arrays, mode_names, is_category, margin_cost, has_added_sources])
+    return ColumnProfiles._make([[*feature_names, *mode_names], *arrays, mode_names, is_category, margin_cost])
 
 
 def build_id_profiles(sums: FieldSums, field_penalties: dict[str, float], click_rate: float) -> ColumnProfiles:
@@ -223,10 +214,6 @@ def _find_sentinels(profiles: ColumnProfiles, accepted: _Accepted) -> tuple[np.n
 
     The candidates are the extreme towards which the mean has moved, with the share that explains the mean, and the
     sampled mode, which a more distant cell does not hide.
-
-    The extreme's share presumes that the other cells are distributed as the accepted ones. With `has_added_sources`
-    they need not be, so the sample must have a repeated value, or, below `_MIN_SAMPLED_SHARE`, the opposite extreme
-    must be near.
     """
     extremes = np.where(profiles.means > accepted.means, profiles.maxima, profiles.minima)
     distances = np.array([extremes, profiles.modes]) - accepted.means
@@ -234,10 +221,6 @@ def _find_sentinels(profiles: ColumnProfiles, accepted: _Accepted) -> tuple[np.n
     is_sentinel = (np.abs(distances) > _MIN_SENTINEL_DISTANCE * accepted.deviations) & (shares > _MIN_SENTINEL_SHARE)
     is_sentinel &= profiles.deviations**2 > _MIN_SENTINEL_VARIANCE_RATIO * shares * (1 - shares) * distances**2
     is_extreme, is_mode = is_sentinel & (shares < 1)
-    if profiles.has_added_sources:
-        opposite_distances = profiles.maxima - profiles.minima - np.abs(distances[0])
-        is_one_sided = opposite_distances < _MIN_OPPOSITE_DISTANCE_RATIO * np.abs(distances[0])
-        is_extreme &= np.where(shares[0] < _MIN_SAMPLED_SHARE, is_one_sided, profiles.mode_shares > 0)
     values = np.select([is_extreme, is_mode], [extremes, profiles.modes], np.nan)
     return values, np.where(is_extreme, shares[0], profiles.mode_shares)
 

@@ -441,10 +441,7 @@ class _WindowValidator:
         }
         checks = [] if self._baseline.traffic else self._validate_labels(statistics)
         max_increase, names = self._settings.gate_max_loss_increase, state.feature_names
-        profiles = {
-            age: build_profiles(item, review.modes[age], names, has_added_sources=self._has_added_sources(age))
-            for age, item in statistics.items()
-        }
+        profiles = {age: build_profiles(item, review.modes[age], names) for age, item in statistics.items()}
         default_checks = self._validate_default_values(profiles, table, state.current_point)
         if not (decision.changes_units or review.failed_check):
             checks += default_checks
@@ -455,15 +452,6 @@ class _WindowValidator:
         if len(review.keys) > 1 and has_shifted_column(statistics[0], get_accepted_means(table, names), max_increase):
             decision = replace(decision, older_profiles=table)
         return replace(decision, profiles=accept_profiles(profiles[0], table), value_checks=checks)
-
-    def _has_added_sources(self, age: int) -> bool:
-        """Return whether the snapshot may have a site or shard that the last accepted one, or else a peer, lacks."""
-        baseline, sites = self._baseline, self._totals[age].sites.keys()
-        if not (baseline.profiles and baseline.traffic and baseline.served.keys):
-            peers = (totals for peer_age, totals in self._totals.items() if peer_age != age)
-            return any(not totals.is_complete or sites - totals.sites.keys() for totals in peers)
-        was_complete = get_snapshot_key(baseline.served.keys[0]) in map(get_snapshot_key, baseline.accepted_keys)
-        return not was_complete or (len(sites) > 1 and not sites <= baseline.traffic[-1].site_click_rates.keys())
 
     def _validate_default_values(
         self, profiles: dict[int, ColumnProfiles], table: NamedTable | None, served_point: np.ndarray | None

@@ -1,5 +1,6 @@
 import asyncio
 from contextlib import asynccontextmanager
+from unittest.mock import Mock
 
 import aiohttp
 import msgspec
@@ -12,6 +13,7 @@ from detnewton.security.http import create_session
 from detnewton.storage.consensus.membership import Membership, MembershipTracker
 from detnewton.storage.consensus.recovery.messages import Phase, Report
 from detnewton.storage.consensus.recovery.peers import ROUTE_PREFIX, PeerError, Peers
+from detnewton.storage.consensus.recovery.routes import build_routes
 from testing.known_issues import check_expectation, expect_known_issue
 
 
@@ -82,6 +84,29 @@ async def test_restored_replica_keeps_no_membership_of_an_earlier_history(tmp_pa
         membership.discard_foreign_membership()
     assert membership.current.list_names() == list(expected_names)
     assert MembershipTracker(config, tmp_path).current.list_names() == list(expected_names)
+
+
+@pytest.mark.parametrize(("own_id", "expected_names"), [("", "abc"), ("initial", "abc"), ("restored-", "cde")])
+async def test_sent_membership_is_adopted_only_within_its_history(tmp_path, own_id, expected_names):
+    """The leader `a` sends its set to `c`, whose configuration names two other replicas."""
+
+    async def read_report():
+        return Report("c", "", Phase.WAITING)
+
+    async with serve_reports("abcde", None) as (session, replicas):
+        receiver = MembershipTracker(config := ConsensusConfig(replicas[2:]), tmp_path / "c")
+        receiver.get_base_cluster_id = lambda: own_id
+        application = web.Application()
+        application.add_routes(
+            build_routes(read_report, list, Mock(), Mock(), Mock(), Peers(config, "c", session, receiver), 30)
+        )
+        sender = MembershipTracker(config := ConsensusConfig(replicas[:3]), tmp_path / "a")
+        sender.get_base_cluster_id = lambda: "initial"
+        sender.adopt_membership(Membership(replicas[:3], generation=1))
+        async with TestServer(application) as server:
+            target = msgspec.structs.replace(replicas[2], url=str(server.make_url("")))
+            assert await Peers(config, "a", session, sender).fetch_outside_report(target, sends_membership=True)
+    assert receiver.current.list_names() == list(expected_names)
 
 
 @expect_known_issue("a report of release 0.5.0 does not name the history of its set")

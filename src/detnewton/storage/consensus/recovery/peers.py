@@ -193,7 +193,9 @@ class Peers:
     async def fetch_outside_report(self, replica: ReplicaConfig, *, sends_membership: bool = False) -> Report | None:
         """Ask a replica that is about to be added, or has been removed."""
         current = self.membership.current
-        caller = replace(self.caller, membership=current) if sends_membership else self.caller
+        caller = self.caller
+        if sends_membership:  # With the history's id, so that a restored replica ignores it.
+            caller = replace(caller, membership=self.membership.build_reported_membership())
         with suppress(PeerError):
             report = await self._send_request(replica.name, replica.url, "report", caller, Report, self._timeouts.read)
             if report.name == replica.name:
