@@ -140,6 +140,6 @@
 - [A window found no older hour if the key was a double](window-of-a-double-key-finds-no-older-hour.md)
 - [A window omitted the repeated hour of daylight saving time](window-omits-the-repeated-hour.md)
 - [The number of workers decided whether `1.1` and `1.10` merged](worker-count-merges-categories-of-one-file.md)
-- [An S3 request that waited behind others failed its file (partly open)](queued-s3-request-fails-its-file.md)
+- [An S3 request that waited behind others failed its file (open)](queued-s3-request-fails-its-file.md)
 - [decimal32 and decimal64 columns were refused as possibly corrupt](narrow-decimal-is-refused.md)
 - [The quotes around a cell of a TSV file without quoting were removed (partly open)](tsv-quotes-are-removed.md)

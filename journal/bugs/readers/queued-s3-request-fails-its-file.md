@@ -1,4 +1,4 @@
-# An S3 request that waited behind others failed its file (partly open)
+# An S3 request that waited behind others failed its file (open)
 
 **Found by** a model that reran the case of [a slow designated worker](../workers/hashing-worker-is-excluded-as-silent.md), whose store serves one of 20 files every 1.5 s, in any order.
 
@@ -6,21 +6,18 @@
 
 **Cause.** A request's retries ended after 16 s, whatever the store did meanwhile. That assumed that a store serves concurrent requests independently.
 
-**Fix.** A `GET` or `HEAD` whose retries end in a timeout is repeated if a download from the same bucket has advanced in the last 10 s, until the request itself has made no progress for 2 minutes.
-A download resumes at its position, if its object has an ETag. Listings and `HEAD` requests do not count as progress, so a store that answers only those fails as soon as before.
+**First failed attempt.** A `GET` or `HEAD` that had timed out was repeated for up to 2 minutes while other downloads from the bucket advanced. The case then passed in 8 of 8 runs.
+But a model that wrote none of the code let only the data pages of some objects hang. That limit applied to each request of each worker in turn, and repeated reads of footers counted as progress, so the change was undone.
 
-**Result.** The same case passed in 8 of 8 runs. One run of each variant, on real processes:
+| Hung files | Another model reads the bucket | Retrain before | With the change |
+|---|---|---|---|
+| 3 of 100 | Yes | 98 s | 586 s |
+| 1 of 20 | Yes | 59 and 66 s | 266 and 274 s |
+| 6 of 100 | No | 105 s | 302 s |
 
-| Store | Before | After |
-|---|---|---|
-| Serves one file last | Partial model after 31 s | Complete model after 32 s |
-| Never serves one file | Partial model after 32 s | Partial model after 51 s |
-| Stops serving after 5 files | Partial model after 31 s | Partial model after 31 s |
+Each figure is one run on a loaded machine. A replica's exit after SIGTERM also waited 44 s for a hung object, instead of 20.5 s.
 
-**Tests.** `tests/readers/test_queued_requests.py`, with a simulated clock. Its last test is an expected failure.
+**Second failed attempt.** For a store that takes 1.5 s for every request, also for abandoned ones, a prototype repeated requests with a timeout of 60 s.
+It gave a partial model in 2 of 2 runs, and delayed that of a stopped store from 31 to 40 s.
 
-**Cost.** While other downloads advance, a hung object fails after up to about 140 s instead of 20 s, and keeps its thread and its buffer for that time.
-
-**Open.** A store that takes 1.5 s for every request, in the order of arrival and also for abandoned ones, still gave a partial model after 36 s. The inferred cause is that its queue exceeds
-the timeout of 5 s, so that every response is late and nothing advances. A prototype repeated such requests with a timeout of 60 s, if any download had advanced since shortly before their start.
-It gave a partial model in 2 of 2 runs, after 45 s, and delayed the one of a stopped store from 31 to 40 s. It was not kept. Listings, GCS and Azure have unchanged timeouts.
+**Test.** `tests/readers/test_queued_requests.py` is an expected failure.

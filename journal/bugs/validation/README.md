@@ -179,3 +179,4 @@
 - [A window waited without end for the expired shards of an older snapshot](window-waits-for-expired-shards-of-older-snapshot.md)
 - [Windows kept skipping the hours that lacked a withdrawn feature](withdrawn-feature-keeps-healthy-hours-skipped.md)
 - [One outage removed a snapshot from all later windows](worker-outage-skips-snapshot-in-later-windows.md)
+- [The hour after an ungated publication has no check for default values (open)](ungated-hour-clears-profiles.md)

@@ -13,6 +13,9 @@ Another stall of the relay discards the record. Every retrain thus ends a round 
 
 **Result.** In 2 of 2 runs of the same case, only the interrupted round was downloaded directly, and the retrain took 45 s. [The case of slow uploads](slow-uploads-are-repeated-as-stalls.md) still sends 27 MB, with no change of path.
 
+**Still open.** Workers do not return to a relay of release 0.5.0 under an upgraded leader: 60 s instead of 41 s, in 2 of 2 runs. The inferred cause is that it drops the assignment's newer fields,
+so that the two links' assignments never compare equal. No fix was tried, and `test_worker_returns_to_a_relay_that_drops_newer_fields` is an expected failure.
+
 **Tests.** `tests/nodes/transport/test_relay_return.py`, and `test_worker_on_a_busy_direct_link_returns_to_its_relay_in_a_later_round` in `test_standby_paths.py`.
 
 **Cost.** With concurrent retrains, the return waits for the longest round, and can repeat one transfer of each other retrain. That was not measured.

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from detnewton.formats.codec import encode_value
 from detnewton.nodes.transport.frames import PathProbe, UpstreamStalled, VectorBlob, VectorsMissing
 from detnewton.nodes.transport.uplink import Link, Uplink
+from testing.known_issues import check_expectation, expect_known_issue
 from tests.network_faults.harness import build_assignment, build_request
 
 SLOTS = ["first", "second"]
@@ -81,3 +82,11 @@ async def test_worker_does_not_return_to_a_relay_that_follows_the_previous_leade
     site.uplink.handle_messages(site.direct, [build_slot_assignment(slot, epoch=2) for slot in SLOTS])
     site.uplink.handle_messages(site.direct, [build_slot_request(slot, 2, epoch=2) for slot in SLOTS])
     assert site.uplink.active_link is site.direct and site.direct.is_subscribed
+
+
+@expect_known_issue("whole assignments are compared, and a relay of release 0.5.0 drops their newer fields")
+async def test_worker_returns_to_a_relay_that_drops_newer_fields(site):
+    assignments = [replace(build_slot_assignment(slot), searched_names=["ad"]) for slot in SLOTS]
+    site.uplink.handle_messages(site.direct, assignments)
+    site.uplink.handle_messages(site.direct, [build_slot_request(slot, 2) for slot in SLOTS])
+    check_expectation(site.uplink.active_link is site.relay, site.uplink.active_link.url)

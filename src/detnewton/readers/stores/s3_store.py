@@ -3,12 +3,10 @@
 See journal/decisions/object-store-client.md.
 """
 
-import math
 import os
 import re
 import ssl
 import threading
-import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
@@ -41,8 +39,6 @@ _RETRY_CONFIG: "RetryConfig" = {
     "retry_timeout": timedelta(seconds=16),
     "backoff": {"init_backoff": timedelta(milliseconds=50), "max_backoff": timedelta(seconds=2), "base": 3},
 }
-_MAX_QUEUE_SECONDS = 120.0
-"""For which a request without progress is repeated after its retries, while other downloads advance."""
 _CREDENTIAL_LIFETIME = timedelta(minutes=10)
 """obstore renews credentials 5 minutes before they expire."""
 _BLOCK_BYTES = 2**16
@@ -79,8 +75,6 @@ class _S3Store(FileStore):
         self._client: _BucketClients | None = None
         self._credentials: S3Credential | None = None
         self._lock = threading.Lock()
-        self._last_block_time = -math.inf
-        """When any download last advanced."""
 
     def find_file(self, path: str) -> DataFile | None:
         return self._find_object(path, renews_credentials=True)
@@ -90,16 +84,11 @@ class _S3Store(FileStore):
         return self._find_object(path, renews_credentials=False)
 
     def _find_object(self, path: str, *, renews_credentials: bool) -> DataFile | None:
-        start_time = time.monotonic()
-        while True:
-            try:
-                with self._use_client(renews_credentials=renews_credentials) as client:
-                    return self._create_file(client.objects.head(key)) if (key := _get_key(path)) else None
-            except FileNotFoundError:
-                return None
-            except ConnectionError as error:
-                if not self._may_be_queued(error, start_time):
-                    raise
+        try:
+            with self._use_client(renews_credentials=renews_credentials) as client:
+                return self._create_file(client.objects.head(key)) if (key := _get_key(path)) else None
+        except FileNotFoundError:
+            return None
 
     def list_directory(self, path: str) -> Directory:
         return build_tree(path, self._list_entries(path, is_recursive=False))[path]
@@ -108,33 +97,12 @@ class _S3Store(FileStore):
         return build_tree(path, self._list_entries(path, is_recursive=True)).__getitem__
 
     def read_blocks(self, file: DataFile, start: int, stop: int) -> Iterator[memoryview]:
-        position, progress_time = start, time.monotonic()
-        while True:
-            options: GetOptions = {"range": (position, stop)}
-            if file.has_etag:
-                options["if_match"] = file.version
-            try:
-                with self._use_client() as client:
-                    for block in client.objects.get(_get_key(file.path), options=options).stream(_BLOCK_BYTES):
-                        position, self._last_block_time = position + len(block), time.monotonic()
-                        yield memoryview(block)
-                        progress_time = time.monotonic()
-                return
-            except ConnectionError as error:
-                # Without an ETag, the remaining bytes could be those of another version.
-                can_resume = position == start or (file.has_etag and position < stop)
-                if not (can_resume and self._may_be_queued(error, progress_time)):
-                    raise
-
-    def _may_be_queued(self, error: ConnectionError, progress_time: float) -> bool:
-        """Return whether to repeat a request whose retries ended with `error`. It last advanced at `progress_time`.
-
-        A store that limits its concurrency sends nothing for one request while it serves the others.
-        """
-        now = time.monotonic()
-        is_store_advancing = now < self._last_block_time + 2 * _TIMEOUT.total_seconds()
-        is_timeout = str(error).endswith(("timed out", "TimedOut"))
-        return is_timeout and is_store_advancing and now < progress_time + _MAX_QUEUE_SECONDS
+        options: GetOptions = {"range": (start, stop)}
+        if file.has_etag:
+            options["if_match"] = file.version
+        with self._use_client() as client:
+            for block in client.objects.get(_get_key(file.path), options=options).stream(_BLOCK_BYTES):
+                yield memoryview(block)
 
     def write_file(self, path: str, content: bytes) -> None:
         with self._use_client() as client:
