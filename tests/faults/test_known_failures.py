@@ -165,10 +165,15 @@ def test_waiting_reader_whose_packets_are_dropped_fails_over_and_knows_its_model
         client = create_client(trial.cluster, replica)
         model = await asyncio.to_thread(client.get_model)
         reading = asyncio.create_task(asyncio.to_thread(client.wait_for_model, model.version, timeout_seconds=60))
-        start_time = time.monotonic()
+        start_age_seconds, start_time = client.get_model_age_seconds(), time.monotonic()
         async with faults.partition_node(trial.cluster, replica, [CLIENT]):
-            status = await trial.clients.run_retrain()
-            assert time.monotonic() - start_time <= client.get_model_age_seconds()
+            # After the publication, the reader may already have the new model, whose age is lower.
+            with trial.cluster.worker_links.hold_messages(lambda _, message: message["type"] == "Submission"):
+                retrain_id = await trial.clients.submit_retrain()
+                await scenarios.wait_for_first_part(trial, SHARDS[-1], retrain_id)
+                assert time.monotonic() - start_time <= client.get_model_age_seconds() - start_age_seconds
+                assert start_age_seconds >= 0
+            status = await trial.clients.wait_for_retrain(retrain_id)
             assert (await reading).version == status["version"]
 
     run_passing_trial(tmp_path, drop_reader_packets)
