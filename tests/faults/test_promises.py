@@ -9,6 +9,7 @@ from tests.faults.harness.history import Kind
 from tests.faults.harness.snapshots import SHARDS
 from tests.faults.harness.stages import Stage
 from tests.faults.harness.trial import run_passing_trial
+from tests.faults.harness.waiting import wait_until
 from tests.faults.harness.worker_links import MessageFault
 
 
@@ -60,6 +61,8 @@ def test_p2_versions_survive_a_restart_in_which_only_one_disk_has_them(tmp_path)
             await asyncio.gather(*(cluster.nodes[name].kill() for name in cluster.replicas))
         async with faults.restore_old_disk(cluster, leader):
             await cluster.nodes[lagging].start()
+        for name in (leader, lagging):
+            await wait_until(lambda n=name: trial.clients.fetch_json(n, "/healthz"), f"{name} answers requests")
         await asyncio.sleep(scenarios.OBSERVATION_SECONDS)
         for name in (leader, lagging):
             assert (await trial.clients.read_model(name, "latest"))[0] == 503
