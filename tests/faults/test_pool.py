@@ -223,7 +223,12 @@ def test_splits_of_a_whole_site_move_in_the_middle_of_a_retrain(tmp_path):
         def is_late_answer(node, message):
             return node in site_workers and message["type"] == "Submission" and message["tag"][1] > 2
 
-        with trial.cluster.worker_links.hold_messages(is_late_answer):
+        def is_early_speculative_task(_node, message):
+            """If it counted, its worker would be the split's next primary, and the site could lose all its splits."""
+            return scenarios.is_speculative(message) and message["tag"][1] <= 2
+
+        links = trial.cluster.worker_links
+        with links.hold_messages(is_late_answer), links.hold_messages(is_early_speculative_task):
             retrain_id = await trial.clients.submit_retrain(minimum_coverage=1.0)
             await trial.wait_for_versions(2)
             async with faults.kill_nodes(trial.cluster, site_workers):
@@ -236,7 +241,7 @@ def test_splits_of_a_whole_site_move_in_the_middle_of_a_retrain(tmp_path):
 
         # A disconnected worker's splits go to successors, so no speculative task needs to start.
         survivors = trial.cluster.workers.keys() - site_workers
-        lost_splits = collect_sent_splits(site_workers, 2) - collect_sent_splits(survivors, 2)
+        lost_splits = collect_sent_splits(site_workers, 2)
         assert lost_splits and lost_splits <= collect_sent_splits(survivors, 3)
 
     counts = run_passing_trial(tmp_path, kill_site, has_pool=True).findings.counts
