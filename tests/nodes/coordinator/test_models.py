@@ -99,12 +99,18 @@ def test_delayed_retrain_lets_another_run_and_then_resumes(start_cluster, tmp_pa
     (tmp_path / "data" / "hour-2" / "_SUCCESS").touch()
     cluster = start_cluster(tmp_path / "data", replica_count=1)
     client = cluster.client
+
+    def has_stopped_advancing(status):
+        """A round that shard-1 has answered before its pause is still committed."""
+        return status.finished_at is not None or (status.state == "delayed" and "shard-1" in status.reason)
+
     for attempt in range(20):
         # The pause may come after the last round; it must come before, for the retrain to need resuming.
         retrain_id = client.submit_retrain("hour-1", l2=1e-4 * (1 + attempt), warm_start=False, **target)
         assert any(status.round_count for status in client.follow_retrain(retrain_id, timeout_seconds=60))
         cluster.pause_node("shard-1")
-        if (interrupted := client.wait_for_retrain(retrain_id, timeout_seconds=0.5)).finished_at is None:
+        statuses = client.follow_retrain(retrain_id, timeout_seconds=60)
+        if (interrupted := next(filter(has_stopped_advancing, statuses))).finished_at is None:
             break
         cluster.resume_node("shard-1")
     assert interrupted.finished_at is None and interrupted.round_count > 0
