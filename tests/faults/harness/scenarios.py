@@ -92,8 +92,13 @@ async def resume_old_leader_before_successor_commits(trial):
 
 async def stop_worker_of_11_percent(trial):
     """The other shards hold 89.3% of the rows. Return the retrain's status while the worker is down."""
+
+    def has_other_shards(status):
+        return status["round_count"] or (status["progress"] and status["progress"]["coverage"] > 0.89)
+
     async with faults.kill_node(trial.cluster, SHARDS[2]):
         retrain_id = await trial.clients.submit_retrain()
+        await trial.wait_for_status(retrain_id, has_other_shards)
         await wait_for_new_version(trial)
         status = await trial.wait_for_status(retrain_id, lambda status: status["state"] in ("delayed", "published"))
     await trial.clients.wait_for_retrain(retrain_id)
