@@ -144,6 +144,7 @@ def test_paused_worker_returns_with_a_stale_allocation(tmp_path, pause_seconds):
 
     async def pause_and_resume_owner(trial):
         cluster, history = trial.cluster, trial.history
+        scenarios.include_every_worker_in_plans(trial)
         async with contextlib.AsyncExitStack() as stack:
             await stack.enter_async_context(faults.withhold_allocations(cluster, POOL[2]))
             retrain_id = await trial.clients.submit_retrain(minimum_coverage=1.0)
@@ -227,6 +228,7 @@ def test_splits_of_a_whole_site_move_in_the_middle_of_a_retrain(tmp_path):
             """If it counted, its worker would be the split's next primary, and the site could lose all its splits."""
             return scenarios.is_speculative(message) and message["tag"][1] <= 2
 
+        scenarios.include_every_worker_in_plans(trial)
         links = trial.cluster.worker_links
         with links.hold_messages(is_late_answer), links.hold_messages(is_early_speculative_task):
             retrain_id = await trial.clients.submit_retrain(minimum_coverage=1.0)

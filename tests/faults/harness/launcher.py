@@ -17,7 +17,7 @@ import threading
 import time
 
 from detnewton.cluster.nodes import preload_libraries
-from tests.faults.harness.stages import install_breakpoints, install_transaction_shield
+from tests.faults.harness.stages import install_breakpoints, install_inventory_barrier, install_transaction_shield
 
 preload_libraries(for_workers=True)
 preload_libraries(for_workers=False)
@@ -29,6 +29,7 @@ class Control(ctypes.Structure):
     _fields_ = (
         ("armed_stage", ctypes.c_int),
         ("shielded_transaction", ctypes.c_int),
+        ("awaits_every_inventory", ctypes.c_bool),
         ("wall_clock_offset", ctypes.c_double),
         ("monotonic_clock_offset", ctypes.c_double),
     )
@@ -44,6 +45,7 @@ def run_node(node, config, control, log_connection, install_defect):
     if install_defect:
         install_defect()
     install_transaction_shield(control)
+    install_inventory_barrier(control)
     install_breakpoints(control)
     node.run(config)
 

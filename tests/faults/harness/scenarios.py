@@ -109,10 +109,17 @@ def is_speculative(message):
     return message["type"] == "Submission" and message["parts"][0][1]
 
 
+def include_every_worker_in_plans(trial):
+    """A pool's worker whose inventory is 0.1 s late may otherwise be the primary of no split."""
+    for name in trial.cluster.replicas:
+        trial.cluster.nodes[name].control.awaits_every_inventory = True
+
+
 @contextlib.asynccontextmanager
 async def keep_first_round_open(trial):
     """Yield the id of a new retrain, whose round 1 lacks the part of a shard's only reader during the block."""
     [only_reader] = RESTRICTED_READERS[SHARDS[-1]]
+    include_every_worker_in_plans(trial)
     async with faults.withhold_submissions(trial.cluster, only_reader):
         yield await trial.clients.submit_retrain(minimum_coverage=1.0)
 

@@ -10,6 +10,7 @@ from detnewton.storage.consensus.recovery.runner import MemberRunner
 from detnewton.storage.consensus.recovery.supervisor import MemberSupervisor
 from detnewton.storage.log import appender
 from detnewton.storage.log.version_log import VersionLog
+from detnewton.training.retrain.inventories import InventoryWait
 from detnewton.training.scheduler.messages import TaskRole
 
 _IN_FLIGHT_SECONDS = 0.001
@@ -78,6 +79,17 @@ def install_transaction_shield(control):
         return await transact(*arguments)
 
     appender.Appender._transact_with_retries = transact_with_shield
+
+
+def install_inventory_barrier(control):
+    """With `control.awaits_every_inventory`, the leader plans only once every connected worker has sent one."""
+    is_over = InventoryWait.is_over
+
+    def is_over_after_barrier(wait, *arguments):
+        is_blocked = control.awaits_every_inventory and any(worker.is_connected for worker in wait._awaited_workers)
+        return not is_blocked and is_over(wait, *arguments)
+
+    InventoryWait.is_over = is_over_after_barrier
 
 
 def install_breakpoints(control):
