@@ -147,7 +147,8 @@ def test_paused_worker_returns_with_a_stale_allocation(tmp_path, pause_seconds):
         scenarios.include_every_worker_in_plans(trial)
         async with contextlib.AsyncExitStack() as stack:
             await stack.enter_async_context(faults.withhold_allocations(cluster, POOL[2]))
-            retrain_id = await trial.clients.submit_retrain(minimum_coverage=1.0)
+            # The breakpoint is armed first, because round 1 may close before the submission is answered.
+            submission = asyncio.create_task(trial.clients.submit_retrain(minimum_coverage=1.0))
             async with contextlib.AsyncExitStack() as pause:
                 async with trial.stop_leader_at(Stage.ROUND_CLOSED):
                     await pause.enter_async_context(faults.pause_node(cluster, POOL[2]))
@@ -155,7 +156,7 @@ def test_paused_worker_returns_with_a_stale_allocation(tmp_path, pause_seconds):
                 await trial.wait_for_versions(2)
                 await asyncio.sleep(pause_seconds)
             await wait_until(lambda: history.rejection_counts["stale_allocation"], "the stale answer is rejected")
-        await trial.clients.wait_for_retrain(retrain_id)
+        await trial.clients.wait_for_retrain(await submission)
 
     def is_third_answer_of_only_reader(node, message):
         """Round 3 stays open without it. Speculative tasks would replace any other worker's answer."""
