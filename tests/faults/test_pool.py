@@ -144,9 +144,11 @@ def test_paused_worker_returns_with_a_stale_allocation(tmp_path, pause_seconds):
 
     async def pause_and_resume_owner(trial):
         cluster, history = trial.cluster, trial.history
+        scenarios.include_every_worker_in_plans(trial)
         async with contextlib.AsyncExitStack() as stack:
             await stack.enter_async_context(faults.withhold_allocations(cluster, POOL[2]))
-            retrain_id = await trial.clients.submit_retrain(minimum_coverage=1.0)
+            # The breakpoint is armed first, because round 1 may close before the submission is answered.
+            submission = asyncio.create_task(trial.clients.submit_retrain(minimum_coverage=1.0))
             async with contextlib.AsyncExitStack() as pause:
                 async with trial.stop_leader_at(Stage.ROUND_CLOSED):
                     await pause.enter_async_context(faults.pause_node(cluster, POOL[2]))
@@ -154,7 +156,7 @@ def test_paused_worker_returns_with_a_stale_allocation(tmp_path, pause_seconds):
                 await trial.wait_for_versions(2)
                 await asyncio.sleep(pause_seconds)
             await wait_until(lambda: history.rejection_counts["stale_allocation"], "the stale answer is rejected")
-        await trial.clients.wait_for_retrain(retrain_id)
+        await trial.clients.wait_for_retrain(await submission)
 
     def is_third_answer_of_only_reader(node, message):
         """Round 3 stays open without it. Speculative tasks would replace any other worker's answer."""
@@ -223,7 +225,13 @@ def test_splits_of_a_whole_site_move_in_the_middle_of_a_retrain(tmp_path):
         def is_late_answer(node, message):
             return node in site_workers and message["type"] == "Submission" and message["tag"][1] > 2
 
-        with trial.cluster.worker_links.hold_messages(is_late_answer):
+        def is_early_speculative_task(_node, message):
+            """If it counted, its worker would be the split's next primary, and the site could lose all its splits."""
+            return scenarios.is_speculative(message) and message["tag"][1] <= 2
+
+        scenarios.include_every_worker_in_plans(trial)
+        links = trial.cluster.worker_links
+        with links.hold_messages(is_late_answer), links.hold_messages(is_early_speculative_task):
             retrain_id = await trial.clients.submit_retrain(minimum_coverage=1.0)
             await trial.wait_for_versions(2)
             async with faults.kill_nodes(trial.cluster, site_workers):
@@ -236,7 +244,7 @@ def test_splits_of_a_whole_site_move_in_the_middle_of_a_retrain(tmp_path):
 
         # A disconnected worker's splits go to successors, so no speculative task needs to start.
         survivors = trial.cluster.workers.keys() - site_workers
-        lost_splits = collect_sent_splits(site_workers, 2) - collect_sent_splits(survivors, 2)
+        lost_splits = collect_sent_splits(site_workers, 2)
         assert lost_splits and lost_splits <= collect_sent_splits(survivors, 3)
 
     counts = run_passing_trial(tmp_path, kill_site, has_pool=True).findings.counts

@@ -92,8 +92,13 @@ async def resume_old_leader_before_successor_commits(trial):
 
 async def stop_worker_of_11_percent(trial):
     """The other shards hold 89.3% of the rows. Return the retrain's status while the worker is down."""
+
+    def has_other_shards(status):
+        return status["round_count"] or (status["progress"] and status["progress"]["coverage"] > 0.89)
+
     async with faults.kill_node(trial.cluster, SHARDS[2]):
         retrain_id = await trial.clients.submit_retrain()
+        await trial.wait_for_status(retrain_id, has_other_shards)
         await wait_for_new_version(trial)
         status = await trial.wait_for_status(retrain_id, lambda status: status["state"] in ("delayed", "published"))
     await trial.clients.wait_for_retrain(retrain_id)
@@ -104,10 +109,17 @@ def is_speculative(message):
     return message["type"] == "Submission" and message["parts"][0][1]
 
 
+def include_every_worker_in_plans(trial):
+    """A pool's worker whose inventory is 0.1 s late may otherwise be the primary of no split."""
+    for name in trial.cluster.replicas:
+        trial.cluster.nodes[name].control.awaits_every_inventory = True
+
+
 @contextlib.asynccontextmanager
 async def keep_first_round_open(trial):
     """Yield the id of a new retrain, whose round 1 lacks the part of a shard's only reader during the block."""
     [only_reader] = RESTRICTED_READERS[SHARDS[-1]]
+    include_every_worker_in_plans(trial)
     async with faults.withhold_submissions(trial.cluster, only_reader):
         yield await trial.clients.submit_retrain(minimum_coverage=1.0)
 
