@@ -3,6 +3,7 @@
 from decimal import Decimal
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -35,3 +36,13 @@ def test_narrow_decimal_trains_and_scores_as_decimal128(tmp_path, data_type, set
         model = train_model(path, **settings)
         margins += [model.compute_margins(rows.drop_null() if "where" in settings else rows) for rows in tables]
     np.testing.assert_allclose(margins[1:], [margins[0]] * 3, atol=1e-6)
+
+
+@pytest.mark.parametrize("data_type", [pa.decimal32(8, 2), pa.decimal64(12, 2)], ids=str)
+def test_series_of_narrow_decimals_scores_as_decimal128(tmp_path, data_type):
+    rows, narrow_rows = (
+        pa.concat_tables([create_rows(item).drop_null()] * 2) for item in (pa.decimal128(12, 2), data_type)
+    )
+    pq.write_table(rows, path := tmp_path / "rows.parquet")
+    model, frame = train_model(path), narrow_rows.to_pandas(types_mapper=pd.ArrowDtype)
+    np.testing.assert_allclose(model.compute_margins(dict(frame)), model.compute_margins(rows), atol=1e-6)

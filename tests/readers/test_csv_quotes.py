@@ -6,9 +6,11 @@ import random
 
 import pytest
 
+from detnewton.errors import InputError
 from detnewton.readers.csv import rows as csv_rows
 from detnewton.readers.errors import AmbiguousEscapeError
 from testing.known_issues import check_expectation, expect_known_issue
+from testing.tables import train_model
 from tests.readers.csv_files import read_texts, write_file
 
 
@@ -65,3 +67,14 @@ def test_enclosing_quotes_of_a_writer_without_quoting_are_text(tmp_path):
     cells = ["red shoes", '"red shoes"']
     texts = read_texts(write_queries(tmp_path, cells), "query", escapes="all")
     check_expectation(texts == cells, texts)
+
+
+@expect_known_issue("the check precedes the selection of rows")
+def test_ambiguous_cell_that_where_omits_is_not_refused(tmp_path):
+    lines = [f'{index % 7}\ttv 5{index % 2}"\t{int(index % 3 == 0)}' for index in range(300)]
+    (path := tmp_path / "rows.tsv").write_text("\n".join(["x\tquery\tlabel", *lines, '9\t"red shoes"\t0', ""]))
+    try:
+        train_model(path, ids=("query",), id_l2=1e-2, where="x < 9")
+    except InputError as error:
+        check_expectation("has a quote in an unquoted cell" not in str(error), error)
+        raise

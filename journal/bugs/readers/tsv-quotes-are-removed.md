@@ -17,4 +17,5 @@
 - **Test:** `tests/readers/test_csv_quotes.py`.
 - **Cost:** A file with both kinds of cell must be exported as CSV or Parquet, or read as before with `--escapes none`, which decodes no escapes.
   Lines with a quote are split once more if the header is unquoted. With five quoted cells in each of 300,000 rows of 20 columns, reading the text on two cores took 1.02 to 1.20 s instead of 0.33 to 0.35 s.
+  Rows that `where` omits cause the refusal too, which has an expected failure.
   With a quoted header, the time was unchanged.

@@ -27,3 +27,10 @@
 - [The breakpoint of the cancellation test stopped another commit](cancellation-breakpoint-stops-another-commit.md)
 - [A test corrupted a chunk that was sometimes still in memory](corrupted-chunk-stays-in-memory.md)
 - [A fault test expected a renewal's version in `latest`](catching-up-test-expects-renewal-in-latest.md)
+- [A fault test armed its breakpoint after round 1 had closed](breakpoint-is-armed-after-round-one.md)
+- [The test of 89% coverage read the status before the other shards had answered](coverage-test-reads-status-before-other-shards.md)
+- [Seven fault tests needed a split on a worker that could have none](late-inventory-leaves-worker-without-splits.md)
+- [A test took a retrain for interrupted while it saved a round](paused-retrain-commits-another-round.md)
+- [A fault test read the age of the new model](reader-test-reads-age-of-new-model.md)
+- [The site of a fault test lost its splits before it was killed](site-loses-its-splits-before-the-kill.md)
+- [A fault test sent its request before the replica listened](stale-majority-test-reads-before-start.md)

@@ -409,7 +409,12 @@ def _factorize_cells(values: Any) -> tuple[Sequence[Any], np.ndarray | slice]:
     ):
         distinct = np.unique(values)
         return distinct.tolist(), distinct.searchsorted(values)
-    if hasattr(values, "factorize") and len(values) >= _MIN_FACTORIZED_ROW_COUNT and not _holds_objects(values):
+    if (
+        hasattr(values, "factorize")
+        and len(values) >= _MIN_FACTORIZED_ROW_COUNT
+        and not _holds_objects(values)
+        and not str(values.dtype).startswith(("decimal32", "decimal64"))  # Arrow has no kernel for them.
+    ):
         indices, distinct = values.factorize()
         return [None, *distinct.tolist()], indices + 1
     method = next((name for name in ("to_pylist", "to_list", "tolist") if hasattr(values, name)), None)
