@@ -1,4 +1,4 @@
-# New replicas that had copied the archive started a second etcd cluster
+# New replicas that had copied the archive started a second etcd cluster (partly open)
 
 **Found by** a model that wrote none of the code, testing the core under faults.
 
@@ -8,11 +8,20 @@ that the store was stale. A restart of replica 0 then stopped all reads. After `
 **Cause.** [The check of the predecessors](replacing-every-replica-starts-empty-history.md) ran only on a disk without commits. The new replicas had copied the archive from replica 2,
 but not its set of replicas, which counts only once that replica has finished its own catch-up.
 
-**Fix.** The check also runs on a disk with commits, unless its history has just been restored or the recovery is forced. It passes once the replica has stored or received a set that a quorum has confirmed.
-`replica apply` [sends that set](emptied-replica-blocks-replica-apply.md) to the emptied member, and then completed in 3 of 3 runs on real processes.
+A second model found that a full disk, which ends the catch-up early, skipped that check too. The new cluster then had an empty history, and answered 404.
 
-**Rejected, on paper.** Adopting the set from a replica that is still catching up leaves a race, because the set and the archive arrive in separate requests.
+**Fix.** A replica whose etcd disk is blank reports that it cannot start while it lacks a confirmed set and a predecessor is absent from its configuration. No replica starts a new cluster with such a disk.
+Only a restore, or a forced recovery of that replica, lifts it. `replica apply` [sends the set](emptied-replica-blocks-replica-apply.md) to the emptied member, and then completes.
 
-**Test.** `test_copies_of_the_archive_start_no_second_etcd_cluster_unless_they_are_restored` in `tests/nodes/coordinator/test_empty_start.py`.
+**Failed attempt.** Running the check during every catch-up missed the full disks, and yielded to a forced recovery of any peer. It also blocked intact etcd disks that had no `consensus/membership` yet, as after a crash in a rebuild or an upgrade from release 0.4.0.
 
-**Cost.** If a deployment has removed a replica, and every replica loses `consensus/membership`, it needs a restore or a forced recovery. Certificates of release 0.5.0 have no list of predecessors, and so lack this protection until they are issued again.
+**Still open**, both reproduced by that model:
+
+- Certificates of `init` have no predecessors. If seven replicas are to become three, and those three restart on empty disks with the new configuration before `replica apply`, they start an empty history.
+  Their disks, credentials and configuration equal those of a deployment that was reduced to three before its first start, so a list from `init` would refuse that one.
+- While a replica runs release 0.5.0, a restored history keeps its provisional id, and so counts as just restored. No fix was tried.
+
+**Tests.** In `tests/nodes/coordinator/test_empty_start.py`: `test_copies_of_the_archive_start_no_second_etcd_cluster_unless_they_are_restored`, and an expected failure for the seven replicas.
+
+**Cost.** If release 0.5.0 has restored a deployment that lacks a predecessor, a replica that first starts on an empty disk needs its own restore or `--force-recovery`.
+Certificates of release 0.5.0 have no list of predecessors, and so lack this protection until they are issued again.

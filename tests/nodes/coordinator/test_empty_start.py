@@ -11,7 +11,10 @@ from detnewton import Client
 from detnewton.client.endpoint import Endpoint
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.deployment import load_config
+from detnewton.nodes.coordinator.replica_set import describe_absent_predecessors
 from detnewton.security.credentials import CredentialLayout
+from detnewton.security.predecessors import read_predecessors
+from detnewton.storage.consensus.membership import Membership
 from testing.commands import COMMAND, run_command, run_successfully
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.processes import run_process
@@ -142,3 +145,14 @@ def test_single_replica_starts_no_empty_history_after_its_disk_is_lost(create_de
     with run_process(command, signal.SIGTERM) as process:
         decision = wait_until(lambda: "refused" if process.poll() else deployment.read_start_decision())
     check_expectation(decision == "refused", decision)
+
+
+@expect_known_issue("their credentials equal those of a deployment that was reduced before its first start")
+def test_three_of_seven_initial_replicas_start_no_empty_history(create_deployment):
+    config = load_config(create_deployment(7).config_path)
+    membership = Membership(config.get_consensus_config().replicas[4:])
+    problems = [
+        describe_absent_predecessors(membership, read_predecessors(config.security.directory, name))
+        for name in membership.list_names()
+    ]
+    check_expectation(any(problems), problems)

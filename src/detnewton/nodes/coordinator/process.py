@@ -13,9 +13,9 @@ from detnewton.nodes.coordinator.http.listener import serve_http
 from detnewton.nodes.coordinator.leadership.leader import Leader
 from detnewton.nodes.coordinator.replica import Replica
 from detnewton.nodes.coordinator.replica_set import (
-    check_copied_start,
     check_empty_start,
     check_single_start,
+    describe_absent_predecessors,
     follow_replica_set,
 )
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
@@ -78,16 +78,18 @@ async def open_replica(config: DeploymentConfig, name: str, config_path: Path | 
         # Consensus locks the data directory, so the history is opened second, and its first use waits for that.
         opened_history: asyncio.Future[History] = asyncio.get_running_loop().create_future()
 
-        def check_start(has_commit: bool) -> None:
+        def check_new_deployment() -> None:
             assert consensus.reconfiguration is not None
-            membership = consensus.reconfiguration.membership.current
-            if has_commit:
-                check_copied_start(membership, predecessors)
-            else:
-                check_empty_start(membership, predecessors, replaced_names)
+            check_empty_start(consensus.reconfiguration.membership.current, predecessors, replaced_names)
+
+        def find_bootstrap_problem() -> str | None:
+            assert consensus.reconfiguration is not None
+            if opened_history.result().may_seed_store:
+                return None
+            return describe_absent_predecessors(consensus.reconfiguration.membership.current, predecessors)
 
         async def catch_up_history(force: bool) -> None:
-            await (await asyncio.shield(opened_history)).catch_up(force=force, check_start=check_start)
+            await (await asyncio.shield(opened_history)).catch_up(force=force, check_empty_start=check_new_deployment)
 
         consensus = await stack.enter_async_context(
             open_consensus(
@@ -98,6 +100,7 @@ async def open_replica(config: DeploymentConfig, name: str, config_path: Path | 
                 certificates=credentials.etcd_tls,
                 before_voting=catch_up_history,
                 read_configured_names=read_configured_names,
+                find_bootstrap_problem=find_bootstrap_problem,
             )
         )
         history = History(identity.data_directory, consensus.peer_urls, session, config.history, consensus.evictions)

@@ -37,13 +37,14 @@ def check_empty_start(membership: Membership, predecessors: set[str], replaced_n
         )
 
 
-def check_copied_start(membership: Membership, predecessors: set[str]) -> None:
-    """A copy of the archive does not show the set of replicas, so it starts no etcd cluster without `predecessors`."""
+def describe_absent_predecessors(membership: Membership, predecessors: set[str]) -> str | None:
+    """Neither a copy of the archive nor a failed one shows the set of replicas, which may include `predecessors`."""
     if membership.generation < FIRST_GENERATION and (absent_names := predecessors - set(membership.list_names())):
-        raise HistoryUnavailableError(
-            f"no replica has stated the set of replicas, and {', '.join(sorted(absent_names))} may still belong to it: "
-            "run `detnewton replica apply` with the URL of a running replica. If none can run, restore a backup"
+        return (
+            f"the set of replicas is unknown, and {', '.join(sorted(absent_names))} may still belong to it: run "
+            "`detnewton replica apply` with the URL of a running replica. Only if none runs, pass --force-recovery here"
         )
+    return None
 
 
 def check_single_start(config: DeploymentConfig, name: str) -> None:

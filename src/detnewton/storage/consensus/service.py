@@ -79,12 +79,14 @@ async def open_consensus(
     certificates: TlsFiles | None,
     before_voting: BeforeVoting,
     read_configured_names: Callable[[], list[str]] = list,
+    find_bootstrap_problem: Callable[[], str | None] = lambda: None,
 ) -> AsyncIterator[Consensus]:
     """Open the store of the replica `name`. With several replicas, the member recovers in the background.
 
     `session` carries the peer credential. `before_voting` completes before an etcd member starts. Enter the block
     on a thread that outlives it, because the kernel kills the member when that thread exits.
     `read_configured_names` returns the replicas that the next start will find in the configuration. It may block.
+    `find_bootstrap_problem` returns why this replica must not be an initial member of a new etcd cluster.
     """
     directory = data_directory / "consensus"
     check_store_kind(directory, len(config.replicas))
@@ -93,7 +95,9 @@ async def open_consensus(
     elif certificates is None:
         raise InputError("more than one replica needs certificates, because etcd's peer links always use TLS")
     else:
-        context = _open_replicated(config, name, directory, session, certificates, before_voting, read_configured_names)
+        context = _open_replicated(
+            config, name, directory, session, certificates, before_voting, read_configured_names, find_bootstrap_problem
+        )
     async with (
         context as consensus,
         run_in_background(run_periodically("watching the leader", consensus.election.follow_leader, 1.0)),
@@ -116,6 +120,7 @@ async def _open_replicated(
     certificates: TlsFiles,
     before_voting: BeforeVoting,
     read_configured_names: Callable[[], list[str]],
+    find_bootstrap_problem: Callable[[], str | None],
 ) -> AsyncIterator[Consensus]:
     member = EtcdMember(config.get_replica(name), config.timeouts, directory, certificates)
     open_store = partial(open_etcd_store, directory, config.timeouts)
@@ -127,7 +132,7 @@ async def _open_replicated(
             open_comparer(config, member, store, certificates, peers.query_witness, membership) as comparer,
         ):
             store.has_copied_database = member.database_origin.is_copy
-            supervisor = MemberSupervisor(config, member, store, peers, comparer, before_voting)
+            supervisor = MemberSupervisor(config, member, store, peers, comparer, before_voting, find_bootstrap_problem)
             admissions = Admissions(store, peers, comparer)
             evictions = Evictions(store, peers, admissions, supervisor.state, member, config.timeouts)
             routes = build_routes(

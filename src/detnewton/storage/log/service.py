@@ -166,6 +166,12 @@ class History:
             cluster_id=self._index.state.head.committed_cluster_id,
         )
 
+    @property
+    def may_seed_store(self) -> bool:
+        """Whether a restore or a forced recovery has declared this history current, so that it may fill a new store."""
+        state = self._index.state
+        return state.is_authoritative or (state.head.committed_cluster_id is not None and state.head.is_provisional)
+
     def get_base_cluster_id(self) -> str:
         """Return "" while the disk holds no commit."""
         head = self._index.state.head
@@ -191,15 +197,14 @@ class History:
         if self._replica_list is not None:
             await self.store_replica_list(self._replica_list)
 
-    async def catch_up(self, *, force: bool = False, check_start: Callable[[bool], None] = lambda _: None) -> None:
+    async def catch_up(self, *, force: bool = False, check_empty_start: Callable[[], None] = lambda: None) -> None:
         """Copy whatever this replica may have acknowledged and lost, retrying until enough peers have answered.
 
         `force` accepts any number of peers, and lets this replica advance a store that has lost committed versions.
         If the disk cannot be written, this returns, so that the other replicas do not wait for this one's member.
         The replica then keeps its `problem`, and counts as not caught up, until `open_log` has finished the copy.
         Raises `ForeignDiskError` if only an empty data directory can join the peers.
-        Unless the history has just been restored, this retries while `check_start` raises `HistoryUnavailableError`.
-        Its argument says whether any disk holds a commit.
+        If no disk holds a commit, this retries while `check_empty_start` raises `HistoryUnavailableError`.
         """
 
         def report_start() -> None:
@@ -210,10 +215,8 @@ class History:
         while True:
             try:
                 await copy_from_peers(self._archive, report_start, await self._fetch_eviction_ids(), is_forced=force)
-                state = self._index.state
-                has_commit = state.head.committed_cluster_id is not None
-                if not (force or (has_commit and (state.is_authoritative or state.head.is_provisional))):
-                    check_start(has_commit)
+                if not force and self._index.state.head.committed_cluster_id is None:
+                    check_empty_start()
                 break
             except ForeignDiskError as error:
                 self._catch_up_problem = str(error)

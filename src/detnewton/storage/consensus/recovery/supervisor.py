@@ -48,6 +48,7 @@ class MemberSupervisor:
         peers: Peers,
         comparer: DatabaseComparer,
         before_voting: BeforeVoting,
+        find_bootstrap_problem: Callable[[], str | None],
     ) -> None:
         self.state = MemberState(peers.caller.name, store)
         self.runner = MemberRunner(config, member, store, peers, self.state, comparer)
@@ -56,6 +57,7 @@ class MemberSupervisor:
         self._member = member
         self._peers = peers
         self._before_voting = before_voting
+        self._find_bootstrap_problem = find_bootstrap_problem
         self._log_reader = LogReader(member.data_directory)
         self._inspections: ReadCoalescer[None, Disk] = ReadCoalescer(
             lambda _: asyncio.to_thread(self._inspect_disk), retry_interval=None
@@ -183,6 +185,8 @@ class MemberSupervisor:
             conflict = find_upgrade_conflict(etcd_version, self._member.read_data_release(), "this replica")
         disk = complete_disk(disk, self._member, self._membership)
         disk = replace(disk, start_problem=machine_problem or conflict or self.state.start_failure)
+        if disk.is_blank:  # No replica starts a new cluster with a disk that has a `start_problem`.
+            disk = replace(disk, start_problem=self._find_bootstrap_problem())
         self.state.update_report(phase=Phase.WAITING, disk=disk, etcd_version=etcd_version, etcd_release=release)
         if machine_problem:
             return Wait(machine_problem)
