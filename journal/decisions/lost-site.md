@@ -20,7 +20,7 @@ That needs a threshold, since one surviving worker of 200 keeps a site up. The p
 
 The price is that every snapshot's key changes, which had three consequences.
 
-- The gate judges the older snapshots again. That is safe, and the site is retired from its baseline.
+- The gate judges the older snapshots again. That is safe. The site's shares are [stored separately](../bugs/validation/suspension-retires-site.md) until it is resumed.
 - A published hour looked corrected, and would have been replaced by a model of fewer rows. `FileSet.is_restriction_of` prevents that.
 - Yesterday's files under a recurring name looked new. The record now keeps a key for each site.
 

@@ -8,6 +8,7 @@ from detnewton.control.errors import ApiError
 from detnewton.control.outcomes import restore_result
 from detnewton.control.site_rows import list_known_sites
 from detnewton.control.state import Origin
+from detnewton.validation.snapshot_statistics import build_absence_prefix
 
 
 def set_site_suspension(draft: StateDraft, command: SetSiteSuspension) -> None:
@@ -24,12 +25,21 @@ def set_site_suspension(draft: StateDraft, command: SetSiteSuspension) -> None:
         _check_site(draft, site)
         if list_known_sites(draft).issubset(sites):
             raise ApiError(ErrorCode.CONFLICT, f"site {site!r} is the last one that is not suspended")
+        _discard_absence_verdicts(draft, site)
     draft.update_cluster(suspended_sites=sites, site_revisions=state.site_revisions | {site: draft.advance_revision()})
     for retrain in state.list_unfinished():
         if retrain.attempt.origin is Origin.RETURNED_DATA:
             restore_result(draft, retrain)
         elif retrain.is_runnable:
             apply_listing(draft, retrain, SUSPENSION_CHANGE)
+
+
+def _discard_absence_verdicts(draft: StateDraft, site: str) -> None:
+    """A snapshot without files of `site` keeps its key during the suspension, so its verdict would still apply."""
+    for model_name, model in draft.state.models.items():
+        for name, record in model.snapshots.items():
+            if record.verdict and build_absence_prefix(site) in record.verdict.cause:
+                draft.update_snapshot(model_name, name, verdict=None)
 
 
 def _check_site(draft: StateDraft, site: str) -> None:

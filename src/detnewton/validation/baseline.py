@@ -2,7 +2,7 @@
 
 import math
 import zlib
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import msgspec
 import numpy as np
@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.model import Model
 from detnewton.validation.named_table import NamedTable
-from detnewton.validation.snapshot_statistics import RECENT_SNAPSHOT_COUNT, SnapshotStatistics
+from detnewton.validation.snapshot_statistics import RECENT_SNAPSHOT_COUNT, SnapshotStatistics, collect_site_shares
 from detnewton.validation.units import ColumnScales
 
 _SAMPLED_SNAPSHOT_STRIDE = 7
@@ -55,11 +55,22 @@ class ServedFit(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaul
     """Of its offset column."""
 
 
+class SiteSuspension(msgspec.Struct, frozen=True, array_like=True):
+    """What a suspension has removed from `Baseline.traffic`. It expires only after the site is resumed."""
+
+    shares: list[float]
+    """The site's recent `SnapshotStatistics.site_shares` at the start of the suspension."""
+    is_resumed: bool = False
+    resumption_number: int = 0
+    """The last `SnapshotStatistics.number` before the resumption."""
+
+
 class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=True):
     label: str | None = None
     configured_sites: list[str] = []
     traffic: list[SnapshotStatistics] = []
     """In the order of acceptance."""
+    site_suspensions: dict[str, SiteSuspension] = {}
     accepted_keys: list[str] = []
     """Of the snapshots whose traffic is accepted with all of their rows; see `compute_content_key`."""
     effective_click_counts: list[float] = []
@@ -86,6 +97,30 @@ class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_default
     """The same for the id fields."""
     id_gains: NamedTable | None = None
     """See `accept_fields`."""
+
+    def retire_sites(self, sites: Collection[str | None]) -> "Baseline":
+        return replace(
+            self,
+            traffic=[item.retire_sites(sites) for item in self.traffic],
+            site_suspensions={site: item for site, item in self.site_suspensions.items() if site not in sites},
+        )
+
+    def apply_suspensions(self, suspended_sites: Collection[str]) -> "Baseline":
+        """Move the shares of `suspended_sites` from `traffic` to `site_suspensions`, and resume the other sites."""
+        number, suspensions = self.traffic[-1].number if self.traffic else 0, {}
+        for site, item in self.site_suspensions.items():
+            if not item.is_resumed:
+                suspensions[site] = SiteSuspension(item.shares, is_resumed=True, resumption_number=number)
+            elif number - item.resumption_number < RECENT_SNAPSHOT_COUNT:
+                suspensions[site] = item
+        earlier_shares = {site: item.shares for site, item in suspensions.items()}
+        for site, shares in collect_site_shares(self.traffic[-RECENT_SNAPSHOT_COUNT:], earlier_shares).items():
+            if site in suspended_sites:
+                suspensions[site] = SiteSuspension(shares[-RECENT_SNAPSHOT_COUNT:])
+        return replace(self.retire_sites(suspended_sites), site_suspensions=dict(sorted(suspensions.items())))
+
+    def get_resumed_shares(self) -> dict[str, list[float]]:
+        return {site: item.shares for site, item in self.site_suspensions.items() if item.is_resumed}
 
     def encode_blob(self) -> bytes:
         return zlib.compress(encode_value(self))

@@ -256,7 +256,8 @@ def start_review(
     baseline, settings, names = context.baseline, spec.settings, [catalog.snapshot for catalog in catalogs]
     if context.is_independent or baseline.label not in (None, settings.label):
         baseline, input_change, served_version = Baseline(), None, None
-    removed_sites = set(baseline.configured_sites).difference(context.configured_sites).union(context.suspended_sites)
+    removed_sites = set(baseline.configured_sites).difference(context.configured_sites)
+    baseline = baseline.retire_sites(removed_sites).apply_suspensions(context.suspended_sites)
     input_columns = sorted(group_feature_names(feature_names, encoding)), settings.missing, settings.categorical
     column_digest = compute_digest(encode_value(input_columns))[:16] if settings.window > 1 else ""
 
@@ -268,7 +269,6 @@ def start_review(
             baseline,
             label=settings.label,
             configured_sites=context.configured_sites,
-            traffic=[item.retire_sites(removed_sites) for item in baseline.traffic],
             feature_names=feature_names if settings.window > 1 or baseline.scales else [],
             scales=select_columns(baseline.scales),
             column_digest=column_digest,

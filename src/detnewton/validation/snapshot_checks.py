@@ -193,7 +193,7 @@ class _WindowValidator:
             checks.insert(0, loss_check)
         report = build_report(self._update, settings, comparison, checks)
         absent_sites = {check.site for check in checks if check.measure is GateMeasure.SITE_SHARE}
-        traffic = [item.retire_sites(absent_sites) for item in traffic]
+        baseline = replace(baseline, traffic=traffic).retire_sites(absent_sites)
         click_count = self._window.effective_click_count
         compatible_keys = [] if self._columns.changes_units else baseline.compatible_keys
         older_profiles = None if checks else self._columns.older_profiles
@@ -208,7 +208,7 @@ class _WindowValidator:
             profiles=older_profiles or self._columns.profiles,
             id_profiles=id_profiles if settings.gate else baseline.id_profiles,
             id_gains=id_gains if settings.gate else baseline.id_gains,
-            traffic=append_statistics(traffic, newest),
+            traffic=append_statistics(baseline.traffic, newest),
             accepted_keys=self._add_keys(baseline.accepted_keys, observations.keys() - deferred_ages),
             effective_click_counts=[*baseline.effective_click_counts, click_count][-RECENT_SNAPSHOT_COUNT:],
             scales=self._columns.scales,
@@ -677,7 +677,11 @@ class _WindowValidator:
             traffic = observations[age].predict_end_of_sampling(accepted[-1], min_click_ratio) + traffic
         newest_level = offset.level if age > 0 and (offset := observations[0].offset) else None
         newer_snapshots = set(self._review.snapshots[:age])
-        return observations[age].list_failed_checks(peers + traffic, newer_snapshots, min_click_ratio, newest_level)
+        # An older snapshot may date from the suspension, in which the site wrote no rows.
+        resumed_shares = self._baseline.get_resumed_shares() if age == 0 else {}
+        return observations[age].list_failed_checks(
+            peers + traffic, newer_snapshots, min_click_ratio, newest_level, resumed_shares
+        )
 
     def _observe_snapshot(self, age: int) -> Observation:
         update, state, sampling_rate = self._update, self._update.state, self._settings.negative_sampling_rate

@@ -3,7 +3,7 @@
 import dataclasses
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from statistics import median_high, median_low
 from typing import NamedTuple
@@ -61,6 +61,22 @@ class SnapshotStatistics(msgspec.Struct, frozen=True, array_like=True):
             site_shares={site: share for site, share in self.site_shares.items() if site not in sites},
             holder_counts={site: count for site, count in self.holder_counts.items() if site not in sites},
         )
+
+
+def collect_site_shares(
+    accepted: Sequence[SnapshotStatistics], earlier_shares: Mapping[str, list[float]]
+) -> dict[str, list[float]]:
+    """Return each site's `earlier_shares`, followed by its shares in `accepted`."""
+    shares = {site: list(values) for site, values in earlier_shares.items()}
+    for item in accepted:
+        for site, share in item.site_shares.items():
+            shares.setdefault(site, []).append(share)
+    return shares
+
+
+def build_absence_prefix(site: str) -> str:
+    """Return the start of the message of a failed `SITE_SHARE` check. Nothing else identifies it in a verdict."""
+    return f"site {site!r} has "
 
 
 class Replication(NamedTuple):
@@ -147,14 +163,16 @@ class Observation:
         newer_snapshots: Collection[str],
         min_click_ratio: float,
         newest_level: OffsetLevel | None,
+        resumed_shares: Mapping[str, list[float]],
     ) -> list[FailedCheck]:
         """`accepted` is in the order of acceptance. A site that only `newer_snapshots` have is not required.
 
         `newest_level` is the offset level of the window's newest snapshot, which counts as accepted for an older one.
+        `resumed_shares` are those that resumed sites had before their suspension, which count as recent.
         """
         recent = [item for item in accepted[-RECENT_SNAPSHOT_COUNT:] if item.snapshot not in newer_snapshots]
         return [
-            *self._check_sites(recent),
+            *self._check_sites(recent, resumed_shares),
             *self._check_information(accepted),
             *(list(self._check_click_rates(accepted, min_click_ratio)) or filter(None, [self.segment_check])),
             *filter(
@@ -172,14 +190,14 @@ class Observation:
         low, high = bound_click_rate(totals.click_rate, self.size_ratio * totals.effective_size)
         return remove_sampling(low, self.sampling_rate), remove_sampling(high, self.sampling_rate)
 
-    def _check_sites(self, recent: Sequence[SnapshotStatistics]) -> Iterator[FailedCheck]:
+    def _check_sites(
+        self, recent: Sequence[SnapshotStatistics], resumed_shares: Mapping[str, list[float]]
+    ) -> Iterator[FailedCheck]:
         totals = self.totals
         if not totals.sites:
             return
-        recent_shares = defaultdict(list)
-        for item in recent:
-            for site in item.site_shares.keys() - totals.excluded_sites:
-                recent_shares[site].append(item.site_shares[site])
+        recent_shares = collect_site_shares(recent, resumed_shares)
+        recent_shares = {site: shares for site, shares in recent_shares.items() if site not in totals.excluded_sites}
         row_counts = {site: totals.sites.get(site, Totals()).row_count for site in recent_shares}
         absent_shares = {
             site: shares
@@ -197,7 +215,7 @@ class Observation:
             if max(shares) > _REQUIRED_SITE_SHARE and is_significant and not may_have_rows:
                 share, measure = row_counts[site] / totals.overall.row_count, GateMeasure.SITE_SHARE
                 rows = f"only {row_counts[site]:.0f} of {totals.overall.row_count:.0f} rows" if share else "no rows"
-                message = f"site {site!r} has {rows}, and had {max(shares):.0%} of those of a recent snapshot"
+                message = f"{build_absence_prefix(site)}{rows}, and had {max(shares):.0%} of those of a recent snapshot"
                 yield FailedCheck(measure=measure, value=share, baseline=max(shares), message=message, site=site)
 
     def _distribute_unknown_share(self, absent_shares: dict[str, list[float]]) -> dict[str, float]:
