@@ -253,6 +253,11 @@ def get_given_options(arguments: argparse.Namespace, settings_type: type[msgspec
     return {name: value for name, value in values.items() if value is not None}
 
 
+def validate_request_options(arguments: argparse.Namespace, **fields: object) -> None:
+    """Raise `InputError` for settings that no cluster accepts. Without `--label`, only the cluster knows the label."""
+    build_settings(argparse.Namespace(**vars(arguments) | {"label": arguments.label or ""} | fields), TrainingSettings)
+
+
 def build_settings(arguments: argparse.Namespace, settings_type: type[Settings]) -> Settings:
     try:
         settings = msgspec.convert(get_given_options(arguments, settings_type), settings_type)

@@ -38,6 +38,8 @@ class Candidate(msgspec.Struct, frozen=True, kw_only=True):
     nonzero_count: int
     held_out: Evaluation | None
     """None unless it converged."""
+    suspended_sites: list[str] = []
+    """Neither the model nor `held_out` counts their rows."""
 
 
 class SweepReport(msgspec.Struct, frozen=True):
@@ -117,6 +119,7 @@ def summarize_candidate(result: TrainingResult) -> Candidate:
         round_count=model.round_count,
         nonzero_count=sum(coefficient != 0 for coefficient in model.coefficients),
         held_out=result.held_out,
+        suspended_sites=list(model.suspended_sites or ()),
     )
 
 

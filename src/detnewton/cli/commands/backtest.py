@@ -26,6 +26,7 @@ from detnewton.cli.options import (
     check_writable_path,
     get_given_options,
     split_list,
+    validate_request_options,
 )
 from detnewton.cli.output import format_table, print_progress, print_result
 from detnewton.cli.progress import QUIET_SECONDS, ProgressPrinter
@@ -92,7 +93,7 @@ def run_backtest(arguments: argparse.Namespace) -> None:
 
 
 def _check_arguments(arguments: argparse.Namespace) -> None:
-    build_settings(arguments, TrainingSettings)
+    validate_request_options(arguments)
     if arguments.root is not None and (arguments.state_directory or arguments.url or arguments.model != DEFAULT_MODEL):
         raise InputError("--state-directory, --url and --model refer to a running cluster: omit ROOT")
     if arguments.root is None and (arguments.workers or arguments.memory_limit):

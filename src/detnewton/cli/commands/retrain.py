@@ -12,9 +12,9 @@ from detnewton.cli.options import (
     add_snapshot_pattern_option,
     add_training_options,
     add_warm_start_option,
-    build_settings,
     get_given_options,
     parse_seconds,
+    validate_request_options,
 )
 from detnewton.cli.output import join_lines, print_result
 from detnewton.cli.progress import QUIET_SECONDS, ProgressPrinter, describe_replacement
@@ -104,7 +104,7 @@ def run_retrain(arguments: argparse.Namespace) -> None:
 
 
 def _submit_retrain(client: Client, arguments: argparse.Namespace) -> str:
-    build_settings(arguments, TrainingSettings)
+    validate_request_options(arguments)
     fields = get_given_options(arguments, TrainingSettings)
     if arguments.initial_model:
         fields["initial_model"] = Model.load(arguments.initial_model)

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from detnewton.cli.connection import add_connection_options, add_model_option, create_client
 from detnewton.cli.metrics import METRIC_NAMES, format_metrics
+from detnewton.cli.model_table import describe_omitted_sites
 from detnewton.cli.options import (
     add_json_option,
     add_optimizer_options,
@@ -17,6 +18,7 @@ from detnewton.cli.options import (
     build_settings,
     check_output_path,
     get_given_options,
+    validate_request_options,
 )
 from detnewton.cli.output import format_table, print_progress, print_result
 from detnewton.cli.progress import QUIET_SECONDS, ProgressPrinter
@@ -78,7 +80,8 @@ def run_sweep(arguments: argparse.Namespace) -> None:
     with _open_cluster(arguments, client) as run_retrain:
         for result in sweep.train_candidates(grid, run_retrain, start):
             results.append(result)
-            description = _describe_penalties(sweep.summarize_candidate(result))
+            candidate = sweep.summarize_candidate(result)
+            description = _describe_penalties(candidate) + describe_omitted_sites(candidate.suspended_sites)
             print_progress(f"{len(results)}/{len(grid)} {description}: {result.reason}")
     results.sort(key=lambda result: (result.model.l1, result.model.l2), reverse=True)
     best = sweep.select_best(results)
@@ -90,7 +93,7 @@ def run_sweep(arguments: argparse.Namespace) -> None:
 
 def _check_arguments(arguments: argparse.Namespace, grid: list[sweep.Penalties]) -> None:
     for penalties in grid:
-        build_settings(argparse.Namespace(**vars(arguments), **penalties.get_fields()), TrainingSettings)
+        validate_request_options(arguments, **penalties.get_fields())
     if arguments.holdout_fraction == 0:
         raise InputError("--holdout-fraction must be positive: the candidates are compared on held-out rows")
     if arguments.snapshot is None and (arguments.state_directory or arguments.url or arguments.model != DEFAULT_MODEL):
@@ -152,6 +155,8 @@ def _describe_report(report: sweep.SweepReport, arguments: argparse.Namespace, i
         format_table(header, [row[: len(header)] for row in rows]),
         f"best log-loss on {best.held_out.row_count} held-out rows: {_describe_penalties(best)}",
     ]
+    if best.suspended_sites:
+        lines.append(f"it and its held-out rows omit the suspended sites {', '.join(best.suspended_sites)}")
     if has_versions and is_promoted:
         lines.append(f"it has been promoted; `detnewton model revert {best.version}` publishes it again")
     elif has_versions:
