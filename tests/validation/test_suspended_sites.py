@@ -1,7 +1,5 @@
 """The gate does not require a site's rows during its suspension, and requires them again after it."""
 
-from dataclasses import dataclass
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -19,24 +17,23 @@ SUSPENSION_LENGTHS = pytest.mark.parametrize("hour_count", [1, 30])
 """The gate's recent snapshots are the last 24."""
 
 
-@dataclass
-class ListedHour(Hour):
-    revision: int = 0
-    """Another value gives the same rows another key, so that the gate judges them again."""
-
-
 class SiteTrainer(Trainer):
-    """A snapshot's key depends on its name, its listed sites and its revision."""
+    def __init__(self, **settings):
+        super().__init__(**settings)
+        self.last_result, self._listed_hours = None, {}
 
-    last_result = None
+    def list_hour(self, hour, suspended_sites):
+        """An hour's key depends on its object's identity, so equal listings return the same object."""
+        sites = {site: rows for site, rows in hour.sites.items() if site not in suspended_sites}
+        return self._listed_hours.setdefault((hour.number, *sites), Hour(hour.number, sites))
 
-    def create_review(self, window, context):
-        keys = [f"{hour.number}/{''.join(hour.sites)}/{hour.revision}" for hour in window]
-        return replace(super().create_review(window, context), keys=keys)
+    def change_keys(self):
+        """Give every hour another key, so that the gate judges it again. The former objects keep their identities."""
+        self._listed_hours = {None: self._listed_hours}
 
 
 def build_hour(number, sites, row_counts=None):
-    hour = ListedHour(number, {})
+    hour = Hour(number, {})
     for site in sites:
         generator, row_count = np.random.default_rng((number, ord(site[0]))), (row_counts or {}).get(site, ROW_COUNT)
         first, second = generator.normal(size=(2, row_count))
@@ -48,10 +45,7 @@ def run_next_hour(trainer, hours, sites, suspended_sites=(), row_counts=None):
     """Append an hour of `sites`, and return its retrain's violations and skipped snapshots."""
     hours.append(build_hour(len(hours), sites, row_counts))
     trainer.context = replace(trainer.context, suspended_sites=tuple(suspended_sites))
-    listed_hours = [
-        ListedHour(hour.number, {s: rows for s, rows in hour.sites.items() if s not in suspended_sites}, hour.revision)
-        for hour in hours
-    ]
+    listed_hours = [trainer.list_hour(hour, suspended_sites) for hour in hours]
     trainer.last_result = result = trainer.run_retrain(listed_hours)
     return result.violations, result.skipped
 
@@ -79,7 +73,7 @@ def test_an_hour_without_a_resumed_site_is_rejected(hour_count, window):
 def test_windows_that_span_a_suspension_skip_no_hour(hour_count, has_other_keys):
     trainer, hours = publish_suspension(hour_count, window=4)
     if has_other_keys:
-        hours[-1].revision += 1
+        trainer.change_keys()
     for _ in range(4):
         assert run_next_hour(trainer, hours, ALL_SITES) == ([], {})
 
