@@ -188,3 +188,5 @@
 - [A schedule whose names wrap around repeated a cancelled retrain](wrapping-schedule-repeats-cancelled-retrain.md)
 - [A retrain that yielded undid a later request](yielded-retrain-undoes-label-change.md)
 - [After an upgrade during a suspension, the resumed site's old files were published](upgrade-omits-suspended-site.md)
+- [Commands refused a cross of a column named `label` that was not the label](cross-refused-for-default-label.md)
+- [During a suspension, windows skipped the hour that was rejected for lacking that site](suspension-keeps-site-verdict.md)
