@@ -7,6 +7,7 @@ from scipy.special import expit
 
 from detnewton.control.commands import SkipSnapshots
 from detnewton.validation.ledger import ValidationResult
+from testing.known_issues import check_expectation, expect_known_issue
 from tests.control.site_world import SiteWorld
 from tests.validation.trainer import Hour, Trainer
 
@@ -125,3 +126,20 @@ def test_a_suspension_discards_only_the_verdicts_for_the_absence_of_its_site():
     assert world.set_suspension(True, "east")
     records = world.state.get_model("default").snapshots
     assert {name for name, record in records.items() if record.verdict} == {"hour-1", "hour-2"}
+
+
+@expect_known_issue("an older snapshot may date from the suspension, in which the site wrote no rows")
+def test_a_window_skips_an_hour_that_lacks_a_resumed_site():
+    trainer, hours = publish_suspension(window=2)
+    hours.append(build_hour(len(hours), OTHER_SITES))
+    violations, skipped = run_next_hour(trainer, hours, ALL_SITES)
+    assert violations == []
+    check_expectation("hour-3" in skipped, skipped)
+
+
+@expect_known_issue("release 0.5.0 deletes the shares of a suspended site")
+def test_an_hour_without_a_site_that_release_0_5_has_suspended_is_rejected():
+    trainer, hours = publish_suspension()
+    trainer.baseline = replace(trainer.baseline, site_suspensions={})
+    violations, _ = run_next_hour(trainer, hours, OTHER_SITES)
+    check_expectation(violations == [ABSENCE_MESSAGE], violations)
