@@ -14,11 +14,20 @@ Giving a correction of the same time another key kept its first version's click 
 
 **Test.** `test_new_rows_under_a_constant_name_are_out_of_sample` in `tests/nodes/coordinator/test_private_disk_history.py`.
 
-**Other names that recur.** Under `hour-%H`, each cycle replaced the last one among the accepted hours, so a click rate near the previous cycle's was rejected. A window of a whole cycle counted the new hour as in sample.
-If only workers state a snapshot's files, `Review.has_served_files` now compares its logical time with that of the model in service, and an accepted hour's key ends with that time.
-The keys of the window, which release 0.5.0 compares, are unchanged. A key without a time matches any cycle, so the first cycle after the upgrade still replaces that release's hours.
-After a rollback, that release would add a corrected hour beside its first version, instead of replacing it (inferred).
-The tests are `tests/validation/test_name_cycles.py`, and with real processes `test_next_cycle_is_out_of_sample_in_a_window_of_a_whole_cycle`.
+**Other names that recur.** Under `hour-%H`, each cycle still replaces the last one among the accepted hours, and a window of a whole cycle counts the new hour as in sample. The key with the logical time covered that (inferred).
+`test_next_cycle_is_out_of_sample_in_a_window_of_a_whole_cycle` is an expected failure, as are three tests in `tests/validation/test_name_cycles.py`.
+
+**Failed attempt for those names, reverted.** Commit d3c1dd55 appended the logical time to an accepted hour's key, and counted another cycle as new rows unless its content key was accepted.
+That passed those tests. A model that wrote none of the code then found two regressions on real processes:
+
+- Release 0.5.0 compares those keys for equality. After a rollback, its follow-up added the complete hour beside the partial one, whose low click rate stayed accepted. An hour that had lost half of its clicks was then published.
+- A partial snapshot has no accepted content key, and the key depends on which workers have listed. With `allow_older` and a 9% shard absent, a healthy id model on the served model's own files was rejected, at an expected log-loss of 0.5369 against 0.5180.
+
+Storing the cycle in another field would not suffice (inferred): release 0.5.0 replaces the first hour with an equal key, which would be the previous cycle's.
+`test_accepted_hours_have_the_keys_of_their_catalogs` and the next test fail with that commit.
+
+**A correction that replaces every row** keeps its key too, so it reports `is_in_sample`, unlike in a root. The same model found that. No fix was tried.
+`test_correction_that_replaces_every_row_is_out_of_sample` is an expected failure.
 
 **Cost.** Each version on workers' disks stores a few bytes for each shard. The first hour after the upgrade still counts as the same rows, because release 0.5.0 stored no hashes.
 

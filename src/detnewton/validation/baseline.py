@@ -106,21 +106,11 @@ def add_snapshot_names(baseline: Baseline, model: Model) -> Baseline:
     return replace(baseline, served=replace(baseline.served, snapshots=baseline.served.snapshots or snapshots))
 
 
-def append_cycle(key: str, logical_time: int | None) -> str:
-    return key if logical_time is None else f"{key}@{logical_time}"
-
-
-def _has_same_key(first: str, second: str) -> bool:
-    """A key without a cycle, as of release 0.5.0, matches each cycle."""
-    (key, _, cycle), (other_key, _, other_cycle) = first.partition("@"), second.partition("@")
-    return key == other_key != "" and (cycle == other_cycle or not (cycle and other_cycle))
-
-
 def has_same_rows(accepted: SnapshotStatistics, added: SnapshotStatistics) -> bool:
     """Other files have the same rows if the bounds of the click rate are equal, which also depend on the volume."""
     if accepted.snapshot != added.snapshot:
         return False
-    return _has_same_key(accepted.key, added.key) or all(map(math.isclose, accepted.click_rate, added.click_rate))
+    return accepted.key == added.key != "" or all(map(math.isclose, accepted.click_rate, added.click_rate))
 
 
 def append_statistics(accepted: Sequence[SnapshotStatistics], added: SnapshotStatistics) -> list[SnapshotStatistics]:

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.content_digests import has_changed_shard
-from detnewton.formats.file_summaries import has_period
 from detnewton.formats.reports import FailedCheck
 from detnewton.formats.settings import RetrainSpec, TrainingSettings
 from detnewton.formats.snapshot_pattern import find_last_period, is_wrapping
@@ -26,7 +25,7 @@ from detnewton.optimizer.statistics.snapshot_sums import (
     combine_scores,
 )
 from detnewton.optimizer.update import Update
-from detnewton.validation.baseline import Baseline, TrainedSnapshot, append_cycle
+from detnewton.validation.baseline import Baseline
 from detnewton.validation.ledger import compute_snapshot_key, get_snapshot_key
 from detnewton.validation.named_table import NamedTable
 from detnewton.validation.served_model import InputChange
@@ -88,8 +87,6 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
     """`compute_content_digest` of the newest snapshot."""
     logical_times: dict[int, int] = {}
     """The newest snapshot's, if it has one, and those of the older ones if their names recur."""
-    has_cycles: bool = False
-    """The names recur with a period, as those of `hour-%H` do."""
     snapshot_ages: tuple[int, ...] = ()
     """`RetrainSpec.snapshot_ages`"""
     failed_check: FailedCheck | None = None
@@ -144,27 +141,9 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
         old, new = self.build_query(settings), replace(self, content_keys=content_keys).build_query(settings)
         return not (set(new.score_ages) <= set(old.score_ages) and set(new.column_ages) <= set(old.column_ages))
 
-    def has_served_files(self, age: int) -> bool:
-        """Return whether the model in service was trained on the snapshot's files."""
-        served, cycle = self.baseline.served, self._get_cycle(age)
-        served_cycle = served.snapshots.get(self.snapshots[age], TrainedSnapshot()).logical_time
-        is_other_cycle = None not in (cycle, served_cycle) and cycle != served_cycle
-        # `allow_older` accepts the same files for another cycle.
-        has_new_content = is_other_cycle and self.content_keys[age] not in self.baseline.accepted_keys
-        return self.keys[age] in served.keys and not has_new_content
-
-    def build_traffic_key(self, age: int) -> str:
-        """Return `SnapshotStatistics.key`."""
-        return append_cycle(self.keys[age], self._get_cycle(age))
-
-    def _get_cycle(self, age: int) -> int | None:
-        """Return the logical time if only workers state the files, so that each cycle of the name has the same key."""
-        key = self.get_content_keys()[age]
-        return self.logical_times.get(age) if self.has_cycles and key != get_snapshot_key(key) else None
-
     def find_shared_ages(self) -> set[int]:
         """Return the snapshots that the model in service was trained on, even if their files have been replaced."""
-        same_file_ages = set(filter(self.has_served_files, range(len(self.keys))))
+        same_file_ages = {age for age, key in enumerate(self.keys) if key in self.baseline.served.keys}
         return same_file_ages | {age for age, has_times in self._match_names().items() if has_times or age > 0}
 
     def find_ambiguous_ages(self) -> set[int]:
@@ -278,7 +257,6 @@ def start_review(
         keys=[compute_snapshot_key(catalog, settings) for catalog in catalogs],
         content_keys=list(content_keys),
         logical_times=_find_logical_times(names, spec),
-        has_cycles=has_period(pattern := spec.snapshot_pattern or "") and is_wrapping(pattern),
         snapshot_ages=spec.snapshot_ages,
         failed_check=context.failed_check,
         is_independent=context.is_independent,

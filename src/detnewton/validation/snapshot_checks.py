@@ -112,7 +112,7 @@ def validate_round(
     query = review.build_query(state.settings)
     has_older = len(query.score_ages) > 1 or bool(query.column_ages)
     if update.failure is not None:
-        is_in_sample = review.has_served_files(0)
+        is_in_sample = review.keys[0] in review.baseline.served.keys
         if update.state.accepted is not None and (has_older or review.snapshots[0] in review.baseline.served.snapshots):
             validator = _WindowValidator(review, update, sum_totals())
             if has_older:
@@ -141,7 +141,7 @@ class _WindowValidator:
     def has_served_rows(self) -> bool:
         """Return whether the model in service was trained on the rows of the newest snapshot, or on nearly all."""
         review, served = self._review, self._baseline.served
-        if review.has_served_files(0):
+        if review.keys[0] in served.keys:
             return True
         if 0 not in review.find_shared_ages() | review.find_ambiguous_ages():
             return False
@@ -381,7 +381,7 @@ class _WindowValidator:
             return current
         is_provisional = np.isin(names, baseline.provisional_columns)
         limits = current.remove_peak_limits(is_provisional)
-        served_ages = set(filter(self._review.has_served_files, snapshots))
+        served_ages = {age for age in snapshots if self._review.keys[age] in baseline.served.keys}
         # The newest snapshot does not revise the units that judge it, unless it has a site that the last one lacked.
         sites, known_sites = self._totals[0].sites.keys(), baseline.traffic[-1].site_shares if baseline.traffic else {}
         voting_ages = served_ages | {0} if len(sites) > 1 and sites - known_sites.keys() else served_ages
@@ -409,7 +409,7 @@ class _WindowValidator:
             return [find_medoid(list(snapshots.values()), names)]
         if not baseline.are_scales_stale:
             return baseline.scales
-        served = [scales for age, scales in snapshots.items() if self._review.has_served_files(age)]
+        served = [scales for age, scales in snapshots.items() if self._review.keys[age] in baseline.served.keys]
         unchanged = [scales for scales in snapshots.values() if not baseline.scales[0].find_change(scales, names)]
         current = find_medoid(served or unchanged or list(snapshots.values()), names)
         if baseline.scales[0].find_change(current, names):
@@ -698,7 +698,7 @@ class _WindowValidator:
         return Observation(
             segments=measure_segments(segment_sums, state.feature_names, sampling_rate) if segment_sums else None,
             snapshot=self._review.snapshots[age],
-            key=self._review.build_traffic_key(age),
+            key=self._review.keys[age],
             totals=self._totals[age],
             sampling_rate=sampling_rate,
             predicted_rates=predict_click_rates(scores, self._review, self._settings) if has_predictions else {},

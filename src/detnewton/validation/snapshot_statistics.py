@@ -47,7 +47,7 @@ class SnapshotStatistics(msgspec.Struct, frozen=True, array_like=True):
     number: int = 0
     """Counts the model's accepted snapshots."""
     key: str = ""
-    """Of `Review.keys`, with any suffix of `append_cycle`. Empty in the traffic of release 0.3.0."""
+    """Of `Review.keys`. Empty in the traffic of release 0.3.0."""
     replicated_sites: list[str] = []
     """Those of which most rows had a copy in another site, so that their loss would not show."""
     holder_counts: dict[str, int] = {}
