@@ -383,3 +383,64 @@ def test_retrain_in_service_stays_published_if_its_follow_up_meets_the_next_time
     world.request_name("latest", 5, pattern="latest", writes_files=False)
     assert world.finish(coverage=0.95)
     assert [item.id for item in list_partial_retrains(world.state, world.config, world.now)] == [retrain_id]
+
+
+def publish_partial_latest(**options):
+    world = ScheduleWorld("latest")
+    retrain_id = world.request_name("latest", 5, pattern="latest", **options)
+    assert world.finish(coverage=0.95)
+    return world, retrain_id
+
+
+@pytest.mark.parametrize("allows_older", [False, True])
+@pytest.mark.parametrize("ending", ["cancelled", "cancelled_while_waiting", "rejected"])
+def test_follow_up_leaves_the_files_of_a_later_time_that_has_ended(ending, allows_older):
+    world, retrain_id = publish_partial_latest(allows_older=allows_older)
+    published = world.get_attempt(retrain_id)
+    later_id = world.request_name("latest", 6, pattern="latest", writes_files=ending != "cancelled_while_waiting")
+    if ending == "rejected":
+        assert world.finish(RetrainState.REJECTED)
+    else:
+        world.cancel_retrain(later_id)
+    if ending == "cancelled_while_waiting":
+        world.write_files("latest")
+    assert world.return_data()
+    world.apply(listings={(retrain_id, world.get_attempt(retrain_id).number): world.list_files("latest")})
+    assert world.get_attempt(retrain_id) == published and not world.return_data()
+    model = world.state.get_model("default")
+    assert (model.last_retrain_id, model.last_outcome) == (later_id, "rejected" if ending == "rejected" else "failed")
+    world.request_name("latest", 5, pattern="latest", writes_files=False)  # That declares them a correction.
+    assert world.finish() and world.get_attempt(retrain_id).state == "published"
+    assert world.get_attempt(retrain_id).files.snapshot_key == world.list_files("latest").snapshot_key
+
+
+@pytest.mark.parametrize("later_request", ["none", "candidate", "other_name", "cancelled"])
+def test_follow_up_takes_its_own_files_or_their_correction(later_request):
+    world, retrain_id = publish_partial_latest()
+    if later_request == "cancelled":
+        world.cancel_retrain(world.request_name("latest", 6, pattern="latest", writes_files=False))
+    else:
+        world.write_files("latest")
+    if later_request == "candidate":
+        world.request_name("latest", 6, pattern="latest", writes_files=False, publish=False)
+        assert world.finish()
+    if later_request == "other_name":
+        world.cancel_retrain(world.request_name("other", 6, pattern="other"))
+    assert world.return_data()
+    world.apply(listings={(retrain_id, world.get_attempt(retrain_id).number): world.list_files("latest")})
+    assert world.finish() and world.state.get_model("default").publication.coverage == 1
+
+
+@pytest.mark.parametrize("is_complete", [False, True], ids=["later_time_waits", "later_time_runs"])
+def test_superseded_follow_up_keeps_the_rejection_of_another_retrain(is_complete):
+    world, retrain_id = publish_partial_latest()
+    rejected_id = world.request_name("latest", 6, pattern="latest")
+    assert world.finish(RetrainState.REJECTED)
+    world.apply(returned_ids={retrain_id})
+    key = retrain_id, world.get_attempt(retrain_id).number
+    assert world.state.find_attempt(*key)
+    world.request_name("latest", 7, pattern="latest", writes_files=is_complete)
+    if not is_complete:
+        world.apply(listings={key: world.list_files("latest")})
+    model = world.state.get_model("default")
+    assert world.is_finished(retrain_id) and (model.last_retrain_id, model.last_outcome) == (rejected_id, "rejected")

@@ -17,3 +17,5 @@ that follows both, or `allow_older`, still declares a correction. Without a root
 **A superseded follow-up.** Its retrain reported `failed` while its partial model stayed in service. A model that wrote none of the code found that, testing the fix, which caused it.
 `apply_listing` did not restore the earlier result, since the same files would have started the follow-up again. It now does, and `Retrain.has_next_cycle_files` prevents follow-ups until the next request.
 Release 0.5.0 ignores that field. The test is `test_retrain_in_service_stays_published_if_its_follow_up_meets_the_next_times_files` in `tests/control/test_recurring_names.py`.
+
+That fix [cleared another retrain's rejection from the metrics](../control/superseded-follow-up-hides-rejection.md), and left out [a later time that has ended](follow-up-takes-files-of-ended-time.md).

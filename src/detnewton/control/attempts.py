@@ -75,8 +75,7 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
         listing = SUSPENSION_CHANGE
     if isinstance(listing, FileSet) and (successor := find_next_cycle(draft.state, retrain, listing)):
         retrain = draft.update_retrain(retrain.id, has_next_cycle_files=True)
-        reason = f"superseded by retrain {successor.id}"
-        report_outcome(draft, interrupt_attempt(draft, retrain, Interruption.SUPERSEDED, reason))
+        _supersede_attempt(draft, retrain, f"superseded by retrain {successor.id}")
         return
     if isinstance(listing, FileSet) and record and is_recorded:
         record_requested_write_times(draft, retrain.id, listing)
@@ -102,8 +101,7 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
         report_outcome(draft, restore_result(draft, retrain))
         return
     if refusal := describe_site_loss(draft.state, request):  # The site was suspended after the admission.
-        reason = f"superseded by the snapshot's published model: {refusal}"
-        report_outcome(draft, interrupt_attempt(draft, retrain, Interruption.SUPERSEDED, reason))
+        _supersede_attempt(draft, retrain, f"superseded by the snapshot's published model: {refusal}")
         return
     reserved_columns = list_reserved_columns(draft, retrain)
     draft.update_attempt(retrain.id, files=listing, reserved_columns=reserved_columns, reason="queued")
@@ -119,6 +117,13 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
         _end_preload(draft, retrain)
 
 
+def _supersede_attempt(draft: StateDraft, retrain: Retrain, reason: str) -> None:
+    """A follow-up that nobody requested restores its retrain's earlier result, which is no new outcome to report."""
+    finished = interrupt_attempt(draft, retrain, Interruption.SUPERSEDED, reason)
+    if retrain.attempt.origin is not Origin.RETURNED_DATA:
+        report_outcome(draft, finished)
+
+
 def _supersede_retrains(draft: StateDraft, retrain: Retrain) -> None:
     """A complete snapshot ends the retrains of older ones, except a rollback that was requested after it."""
     snapshot = retrain.request.snapshot
@@ -127,8 +132,7 @@ def _supersede_retrains(draft: StateDraft, retrain: Retrain) -> None:
         if snapshot.is_newer_than(other.request.snapshot) and not is_later_rollback:
             if permits_label_change(other, retrain):
                 draft.update_retrain(retrain.id, allows_label_change=True)
-            reason = f"superseded by retrain {retrain.id} of snapshot {snapshot.name!r}"
-            report_outcome(draft, interrupt_attempt(draft, other, Interruption.SUPERSEDED, reason))
+            _supersede_attempt(draft, other, f"superseded by retrain {retrain.id} of snapshot {snapshot.name!r}")
 
 
 def _end_preload(draft: StateDraft, retrain: Retrain) -> None:

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from detnewton.control.draft import StateDraft
-from detnewton.control.state import ClusterState, FileSet, ModelRecord, Retrain, SnapshotRecord
+from detnewton.control.state import ClusterState, FileSet, ModelRecord, Origin, Retrain, SnapshotRecord
 from detnewton.formats.file_summaries import (
     FileSummary,
     compute_earliest_write_time,
@@ -55,13 +55,18 @@ def describe_earlier_files(record: SnapshotRecord, retrain: Retrain, files: File
 
 
 def find_next_cycle(state: ClusterState, retrain: Retrain, files: FileSet) -> Retrain | None:
-    """Return the retrain of a later time of the same name, if `files` replace those of `retrain` while it waits."""
+    """Return the retrain of a later time of the same name, if `files` replace those of `retrain` while it waits.
+
+    A follow-up that nobody requested declares no correction, even with `allows_older` or if that retrain has finished.
+    """
     snapshot, old = retrain.request.snapshot, retrain.attempt.files
-    if not (old and retrain.request.publish) or retrain.allows_older:
+    is_requested = retrain.attempt.origin is not Origin.RETURNED_DATA
+    if not (old and retrain.request.publish) or (retrain.allows_older and is_requested):
         return None
     if old.snapshot_key == files.snapshot_key or old.suspended_sites != files.suspended_sites:
         return None
-    for other in state.list_publishing(retrain.request.model):
+    same_target = (other for other in state.retrains.values() if other.target == retrain.target)
+    for other in state.list_publishing(retrain.request.model) if is_requested else same_target:
         is_later_time = other.request.snapshot.name == snapshot.name and other.request.snapshot.is_newer_than(snapshot)
         if is_later_time and other.request_revision > retrain.request_revision:
             return other

@@ -1,0 +1,15 @@
+# A follow-up published the files of a cancelled retrain
+
+**Found by** a model that wrote none of the code, testing recurring names on real processes.
+
+**Symptom.** A partial model of `latest` was in service, within its deadline. The next time was requested, its files arrived, and an operator cancelled its retrain.
+The earlier time's follow-up then published exactly those files. If the gate had rejected them, the follow-up was rejected too, so the retrain in service reported `rejected`.
+
+**Cause.** `find_next_cycle` considered only unfinished retrains, and no follow-up starts while the later one is runnable.
+
+**Fix.** A follow-up that nobody requested takes no other files under its name once a later time has been requested, whatever became of that retrain, and even if its own request had `allow_older`.
+It restores the published result. The name's record would not show the later time, because a cancellation returns it to the earlier one.
+
+**Cost.** After a later time was requested by mistake and cancelled, a correction of the partial snapshot needs a request. Unchanged files still get their follow-up.
+
+**Tests.** `test_follow_up_leaves_the_files_of_a_later_time_that_has_ended` and the next, in `tests/control/test_recurring_names.py`.
