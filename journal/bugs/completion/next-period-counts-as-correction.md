@@ -26,10 +26,22 @@ A `chmod` between such a correction's request and its listing therefore needs an
 
 In a root, the retrain stores each site's newest modification time in its first complete listing after the request, as `Retrain.requested_write_times`. The request covers no newer file.
 Unlike change times, that also shows a staged directory that is renamed, and a `chmod` or a hard link does not affect it. It uses only modification times, which objects have too.
-The tests are `test_unfinished_retrain_leaves_a_rewrite_that_is_dated_before_the_request` and the three after it. Release 0.5.0 ignores the field, and a retrain without it gets it at its next listing.
+The tests are `test_unfinished_retrain_leaves_a_rewrite_that_is_dated_before_the_request` and the three after it. Release 0.5.0 ignores the field.
 
-**Open, untried.** If the snapshot is incomplete at the request, or the storage fails then, the first complete listing may already have the backdated files.
+**A retrain that release 0.5.0 admitted** had neither that field nor a summary of its files, because a runner reported only changed listings. A model that wrote none of the code renamed the next period's
+directory into place after an upgrade, and it was published in 2 of 2 runs. A runner whose retrain lacks the field now reports its first listing (`tests/nodes/coordinator/test_admitted_replay.py`).
+That listing is checked like any other, so such a retrain now waits if it has files of an earlier time. A rename before the new leader's first listing still passes (inferred).
+
+**A directory that is renamed on workers' disks** keeps its files' change times. On real processes, a delayed replay published a shard of the next period that was staged before the request.
+If a shard was first registered after the request, any other files have arrived after it too, so `ShardRegistry.is_next_cycle` now rejects those of a later period (`tests/training/test_renamed_cycles.py`).
+That is known only in the leader's memory. After a restart of the leader, or a second request before the rename, the shard was still published. A worker repeats its last listing then, which may precede the request,
+so treating it alike would block a requested correction (inferred). `test_new_leader_leaves_a_directory_that_is_renamed_after_the_request` is an expected failure.
+
+**Open.** If the snapshot is incomplete at the request, or the storage fails then, the first complete listing may already have the backdated files.
 `test_request_without_a_complete_listing_leaves_a_rewrite_that_is_dated_before_it` is an expected failure for that.
+
+**Failed attempt for that case.** A request without a complete listing kept the previous request's times. That test passed, but a correction that was requested before its marker was written then waited for another request,
+and three tests failed. Both cases give the control state the same inputs. Only a listing of the incomplete snapshot's files could tell them apart, and the leader makes none.
 
 **Tests.** Those from `test_unfinished_retrain_leaves_the_next_periods_files_to_their_time` on, in `tests/nodes/coordinator/test_recurring_files.py`, where
 `test_unfinished_retrain_does_not_publish_an_early_rewrite` and `test_window_of_a_whole_cycle_skips_an_early_rewrite` are expected failures. Without a root, `tests/nodes/coordinator/test_private_disk_cycles.py`.

@@ -7,7 +7,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from detnewton.control.commands import SetSiteSuspension
+from detnewton.control.commands import SetSiteSuspension, SubmitRetrain
 from detnewton.control.documents import StateDecoder, encode_changes
 from detnewton.control.draft import StateDraft
 from detnewton.formats.file_summaries import MAX_KEY_COUNT
@@ -427,6 +427,27 @@ async def test_request_covers_the_correction_of_a_site_that_is_resumed_later(pip
     leader.apply(SetSiteSuspension("east", False, revision=leader.state.revision))
     [listing] = await leader.publish_windows()
     assert {entry.site for entry in listing.snapshots[0].files.entries} == set(SITES)
+
+
+async def test_request_without_a_complete_listing_leaves_a_rewrite_that_is_dated_after_it(pipeline):
+    await start_replay(pipeline)
+    (pipeline.directory / "west/hour=05/_SUCCESS").unlink()
+    await pipeline.leader.submit_request("hour=05", 5)
+    pipeline.write_files(29, time=compute_unix_time(201))
+    assert await pipeline.leader.publish_windows() == []
+    assert "after its name's next period began" in pipeline.leader.state.list_unfinished()[0].attempt.reason
+
+
+async def test_retried_request_that_joins_a_follow_up_covers_the_correction_before_it(pipeline):
+    await start_replay(pipeline)
+    leader = pipeline.leader
+    [retrain] = leader.state.list_running()
+    assert leader.finish(coverage=0.95)
+    leader.apply(returned_ids={retrain.id})
+    pipeline.write_files(5, time=compute_unix_time(199))
+    leader.apply(SubmitRetrain(retrain.request, "the marker is missing", revision=retrain.request_revision - 1))
+    assert leader.state.retrains[retrain.id].request_revision == retrain.request_revision
+    assert await leader.publish_windows()
 
 
 @expect_known_issue("without the marker, the request has no listing that later files could be compared with")

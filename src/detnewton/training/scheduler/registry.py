@@ -54,6 +54,10 @@ class ShardRegistry:
         """If so, the row counts show any move or deletion."""
         self._catalog = catalog
         self._stored = stored
+        self._first_cycle = context.requested_cycle if context.first_revision == context.request_revision else None
+        """That of the request which precedes every listing of this attempt."""
+        self._inherited_shards = frozenset(shards)
+        """Those whose registration may precede that request."""
         self._unlisted_shards = set(stored.unconfirmed_shards)
         """Unconfirmed, and not listed in this attempt since."""
         self._replaced_shards: set[str] = set()
@@ -82,11 +86,15 @@ class ShardRegistry:
         """Return whether files of `write_time_ns` are no correction. A request after the rewrite declares it one.
 
         A shard without a registration is compared with the newest `write_time_ns` of the other shards.
-        A copy can keep the modification times of `files`, so their change times show when they arrived.
+        A copy can keep the modification times of `files`, so their change times show when they arrived. A rename of
+        their directory keeps both, so they also arrived later if the shard was first registered after the request.
         """
         cycle, old = self.context.requested_cycle, self.registrations.get(shard)
+        if not (cycle and cycle.snapshot == self._catalog.snapshot):
+            return False
         arrival_time_ns = max([write_time_ns, *(file.change_time_ns for file in files)])
-        if not (cycle and cycle.snapshot == self._catalog.snapshot and arrival_time_ns / 1e9 > cycle.requested_at):
+        is_registered_later = old is not None and cycle == self._first_cycle and shard not in self._inherited_shards
+        if not (is_registered_later or arrival_time_ns / 1e9 > cycle.requested_at):
             return False
         compared = [old] if old else self.registrations.values()
         recorded_time_ns = max((item.write_time_ns for item in compared), default=0)
