@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from scipy.special import expit
 
 from detnewton.control.commands import SkipSnapshots
+from detnewton.formats.reports import RetrainState
 from detnewton.validation.ledger import ValidationResult
 from testing.known_issues import check_expectation, expect_known_issue
 from tests.control.site_world import SiteWorld
@@ -88,6 +89,16 @@ def test_a_resumed_site_stays_required_after_a_partial_model_and_after_an_hour_w
     assert run_next_hour(trainer, hours, OTHER_SITES) == ([ABSENCE_MESSAGE], {})
 
 
+@SUSPENSION_LENGTHS
+@pytest.mark.parametrize(("sites", "absent_site"), [("ab", None), ("a", "b"), ("b", "a")])
+def test_both_of_two_sites_are_required_after_a_suspension(hour_count, sites, absent_site):
+    trainer, hours = SiteTrainer(), []
+    for listed_sites, suspended_sites in [("ab", "")] * 2 + [("a", "b")] * hour_count:
+        assert run_next_hour(trainer, hours, listed_sites, suspended_sites) == ([], {})
+    expected = [f"site {absent_site!r} has no rows, and had 50% of those of a recent snapshot"] if absent_site else []
+    assert run_next_hour(trainer, hours, sites) == (expected, {})
+
+
 def test_a_second_suspension_waives_the_rows_again_until_its_end():
     trainer, hours = publish_suspension()
     assert run_next_hour(trainer, hours, ALL_SITES) == ([], {})
@@ -118,14 +129,16 @@ def test_a_suspension_discards_only_the_verdicts_for_the_absence_of_its_site():
     assert run_next_hour(trainer, hours, ["east", "west", "north"]) == ([], {})
     [east_cause], _ = run_next_hour(trainer, hours, ["west", "north"])
     [west_cause], _ = run_next_hour(trainer, hours, ["east", "north"])
+    [few_rows_cause], _ = run_next_hour(trainer, hours, ["east", "west", "north"], row_counts={"east": 20})
+    assert few_rows_cause.startswith("site 'east' has only 20 ")
     click_cause = "clicks are missing: the click rate of site 'east' is 0.01, against 0.2 in recent hours"
-    causes = {"hour-0": east_cause, "hour-1": west_cause, "hour-2": click_cause}
+    causes = {"hour-0": east_cause, "hour-1": west_cause, "hour-2": click_cause, "hour-3": few_rows_cause}
     verdicts = {name: ValidationResult("key", cause) for name, cause in causes.items()}
-    assert world.write_files("hour-3")
-    world.apply(SkipSnapshots(world.submit("hour-3"), 1, verdicts, True, None, world.list_files("hour-3")))
+    assert world.write_files("hour-4")
+    world.apply(SkipSnapshots(world.submit("hour-4"), 1, verdicts, True, None, world.list_files("hour-4")))
     assert world.set_suspension(True, "east")
     records = world.state.get_model("default").snapshots
-    assert {name for name, record in records.items() if record.verdict} == {"hour-1", "hour-2"}
+    assert {name for name, record in records.items() if record.verdict} == {"hour-1", "hour-2", "hour-3"}
 
 
 @expect_known_issue("an older snapshot may date from the suspension, in which the site wrote no rows")
@@ -143,3 +156,32 @@ def test_an_hour_without_a_site_that_release_0_5_has_suspended_is_rejected():
     trainer.baseline = replace(trainer.baseline, site_suspensions={})
     violations, _ = run_next_hour(trainer, hours, OTHER_SITES)
     check_expectation(violations == [ABSENCE_MESSAGE], violations)
+
+
+@expect_known_issue("the baseline does not record which hours were published during the suspension")
+def test_the_last_hour_of_a_suspension_can_be_corrected_after_it():
+    trainer, hours = publish_suspension()
+    hours.pop()
+    violations, _ = run_next_hour(trainer, hours, OTHER_SITES, row_counts={"a": 3001})
+    check_expectation(violations == [], violations)
+
+
+@expect_known_issue("a promotion or an override retires a site that its snapshot lacks")
+def test_a_resumed_site_stays_required_after_the_promotion_of_an_hour_of_its_suspension():
+    trainer, hours = publish_suspension()
+    hours.pop()
+    run_next_hour(trainer, hours, OTHER_SITES, row_counts={"a": 3001})
+    trainer.publish_result(trainer.last_result)
+    violations, _ = run_next_hour(trainer, hours, OTHER_SITES)
+    check_expectation(violations == [ABSENCE_MESSAGE], violations)
+
+
+@expect_known_issue("a snapshot without files of the site keeps its digest, so the stored rejection answers")
+def test_a_rejected_hour_is_trained_again_after_the_suspension_of_the_site_that_it_lacks(monkeypatch):
+    world = SiteWorld()
+    assert world.write_files("hour-1")
+    files = replace(world.list_files("hour-1"), site_keys={"west": "key"})
+    monkeypatch.setattr(world, "list_files", lambda _: replace(files, suspended_sites=world.state.suspended_sites))
+    assert world.submit("hour-1") and world.finish(RetrainState.REJECTED)
+    assert world.set_suspension(True, "east") and world.submit("hour-1")
+    check_expectation(world.state.list_unfinished(), "the request was answered with the rejection")

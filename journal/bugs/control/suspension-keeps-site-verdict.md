@@ -10,6 +10,10 @@
 **Fix.** A suspension discards every model's recorded verdicts for the absence of that site, so the next window judges those snapshots again. A verdict stores only
 its message, so the check and the suspension share `build_absence_prefix`. That needs no new format, and covers the verdicts of release 0.5.0.
 
+**Failed attempt.** The first prefix also matched "has only 100 of N rows". After the resumption, windows then trained on that truncated hour.
+
+**Still open.** A repeated request for the rejected hour returns the stored rejection, because its digest is unchanged. No fix was tried, and it has an expected failure.
+
 **Cost.** One pass over the snapshots' records for each suspension. It is not measured.
 
 **Test.** `test_a_suspension_discards_only_the_verdicts_for_the_absence_of_its_site` in `tests/validation/test_suspended_sites.py`.

@@ -13,3 +13,4 @@
 **Test.** `test_files_of_a_site_that_was_suspended_must_be_written_after_the_last_round` in `tests/upgrade/test_published_files.py`.
 
 **Cost.** Files that such a site wrote for that time or the next before that round must be rewritten, or need `--allow-older`.
+Windows skip those hours for one cycle: one had 64,000 rows instead of 128,000.

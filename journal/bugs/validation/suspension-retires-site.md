@@ -9,15 +9,16 @@
 
 **Fix.** The shares move to `Baseline.site_suspensions`, where they do not expire during the suspension. After it, they count as recent shares for the next
 24 accepted snapshots. An override or the removal from the configuration deletes them. They apply only to a window's newest snapshot, because an older one
-may date from the suspension.
+may date from the suspension. If only one site remains, its shares are kept too: a snapshot of one site stores none, so a second model had that site retired by a suspension of 25 hours.
 
 **Rejected on paper.** Leaving the shares in the traffic and only waiving the check. They would expire in a suspension of over 24 snapshots, windows would skip
 the suspension's hours after it, and a leader of release 0.5.0 that continues the retrain would reject it.
 
 **Cost.** The baseline has a further optional field, with at most 24 numbers for each such site. Release 0.5.0 ignores it, and omits it from its publications.
-A site that is resumed before it writes again gets its hours rejected: suspend it again, or override.
+A site that is resumed before it writes again gets its hours rejected until it is suspended again. So is a repeated hour of the suspension for which it wrote nothing, and later windows then skip that hour.
 
 **Limits.** Shares that release 0.5.0 has deleted are not recovered, so such a site is required only after one published hour with its rows. An hour after the
-resumption that lacks the site, and whose own retrain recorded no verdict, can enter a window as an older snapshot.
+resumption that lacks the site, and whose own retrain recorded no verdict, can enter a window as an older snapshot. A promotion or an override of an hour of the suspension retires the site.
+Each limit has an expected failure, and no fix was tried.
 
 **Tests.** `tests/validation/test_suspended_sites.py`, with suspensions of 1 and 30 hours.

@@ -75,8 +75,8 @@ def collect_site_shares(
 
 
 def build_absence_prefix(site: str) -> str:
-    """Return the start of the message of a failed `SITE_SHARE` check. Nothing else identifies it in a verdict."""
-    return f"site {site!r} has "
+    """Return the start of the `SITE_SHARE` message for a site without rows. Nothing else shows it in a verdict."""
+    return f"site {site!r} has no rows"
 
 
 class Replication(NamedTuple):
@@ -214,8 +214,9 @@ class Observation:
             is_significant = sum(shares) / len(shares) * totals.overall.row_count >= _MIN_EXPECTED_SITE_ROW_COUNT
             if max(shares) > _REQUIRED_SITE_SHARE and is_significant and not may_have_rows:
                 share, measure = row_counts[site] / totals.overall.row_count, GateMeasure.SITE_SHARE
-                rows = f"only {row_counts[site]:.0f} of {totals.overall.row_count:.0f} rows" if share else "no rows"
-                message = f"{build_absence_prefix(site)}{rows}, and had {max(shares):.0%} of those of a recent snapshot"
+                rows = f"site {site!r} has only {row_counts[site]:.0f} of {totals.overall.row_count:.0f} rows"
+                prefix = rows if share else build_absence_prefix(site)
+                message = f"{prefix}, and had {max(shares):.0%} of those of a recent snapshot"
                 yield FailedCheck(measure=measure, value=share, baseline=max(shares), message=message, site=site)
 
     def _distribute_unknown_share(self, absent_shares: dict[str, list[float]]) -> dict[str, float]:
