@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from detnewton.control import commands
 from detnewton.control.errors import ApiError
 from detnewton.control.planning import YIELD_SECONDS, Activity, list_partial_retrains
+from detnewton.control.state import FileSet
 from detnewton.formats.reports import RetrainState
 from tests.control.schedule_world import ScheduleWorld, compute_unix_time, format_hour
 
@@ -412,6 +413,20 @@ def test_follow_up_leaves_the_files_of_a_later_time_that_has_ended(ending, allow
     world.request_name("latest", 5, pattern="latest", writes_files=False)  # That declares them a correction.
     assert world.finish() and world.get_attempt(retrain_id).state == "published"
     assert world.get_attempt(retrain_id).files.snapshot_key == world.list_files("latest").snapshot_key
+
+
+@pytest.mark.parametrize("has_later_time", [False, True])
+def test_follow_up_without_a_root_leaves_the_files_of_a_cancelled_time(monkeypatch, has_later_time):
+    """The leader's listing is the same whatever the workers' disks hold."""
+    world = ScheduleWorld("latest")
+    monkeypatch.setattr(world, "list_files", lambda _: FileSet(snapshot_key="key", digest="key", is_unidentified=True))
+    retrain_id = world.request_name("latest", 5, pattern="latest")
+    assert world.finish(coverage=0.95)
+    if has_later_time:
+        world.cancel_retrain(world.request_name("latest", 6, pattern="latest"))
+    world.return_data()
+    assert world.finish() != has_later_time
+    assert world.get_attempt(retrain_id).state == "published"
 
 
 @pytest.mark.parametrize("later_request", ["none", "candidate", "other_name", "cancelled"])

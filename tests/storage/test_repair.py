@@ -240,6 +240,8 @@ async def test_corrupt_expired_parent_of_a_partial_entry_is_repaired_without_a_s
     for version, name in enumerate("aba", 1):
         await leader.log.append_commit(build_commit(version), FENCE, model_name=name)
     await damaged.wait_until_complete(3)
+    await damaged.stop()
+    await damaged.serve_routes()  # Without its follower, whose read of the head would repair the parent first.
     archive = damaged.history._archive
     assert archive.index.read_entry(3).entry.is_partial
     archive.index.expire_records(2)

@@ -89,14 +89,20 @@ def test_a_resumed_site_stays_required_after_a_partial_model_and_after_an_hour_w
     assert run_next_hour(trainer, hours, OTHER_SITES) == ([ABSENCE_MESSAGE], {})
 
 
-@SUSPENSION_LENGTHS
-@pytest.mark.parametrize(("sites", "absent_site"), [("ab", None), ("a", "b"), ("b", "a")])
+@pytest.mark.parametrize(
+    ("hour_count", "sites", "absent_site"),
+    [
+        *((hour_count, *case) for hour_count in (1, 30) for case in [("ab", None), ("a", "b")]),
+        (1, "b", "a"),
+        pytest.param(30, "b", "a", marks=expect_known_issue("a snapshot of one site stores no share")),
+    ],
+)
 def test_both_of_two_sites_are_required_after_a_suspension(hour_count, sites, absent_site):
     trainer, hours = SiteTrainer(), []
     for listed_sites, suspended_sites in [("ab", "")] * 2 + [("a", "b")] * hour_count:
         assert run_next_hour(trainer, hours, listed_sites, suspended_sites) == ([], {})
     expected = [f"site {absent_site!r} has no rows, and had 50% of those of a recent snapshot"] if absent_site else []
-    assert run_next_hour(trainer, hours, sites) == (expected, {})
+    check_expectation((actual := run_next_hour(trainer, hours, sites)) == (expected, {}), actual)
 
 
 def test_a_second_suspension_waives_the_rows_again_until_its_end():
@@ -159,10 +165,10 @@ def test_an_hour_without_a_site_that_release_0_5_has_suspended_is_rejected():
 
 
 @expect_known_issue("the baseline does not record which hours were published during the suspension")
-def test_the_last_hour_of_a_suspension_can_be_corrected_after_it():
+def test_the_last_hour_of_a_suspension_can_be_repeated_after_it():
     trainer, hours = publish_suspension()
     hours.pop()
-    violations, _ = run_next_hour(trainer, hours, OTHER_SITES, row_counts={"a": 3001})
+    violations, _ = run_next_hour(trainer, hours, OTHER_SITES)
     check_expectation(violations == [], violations)
 
 
@@ -170,7 +176,7 @@ def test_the_last_hour_of_a_suspension_can_be_corrected_after_it():
 def test_a_resumed_site_stays_required_after_the_promotion_of_an_hour_of_its_suspension():
     trainer, hours = publish_suspension()
     hours.pop()
-    run_next_hour(trainer, hours, OTHER_SITES, row_counts={"a": 3001})
+    run_next_hour(trainer, hours, OTHER_SITES)
     trainer.publish_result(trainer.last_result)
     violations, _ = run_next_hour(trainer, hours, OTHER_SITES)
     check_expectation(violations == [ABSENCE_MESSAGE], violations)

@@ -10,6 +10,9 @@ The earlier time's follow-up then published exactly those files. If the gate had
 **Fix.** A follow-up that nobody requested takes no other files under its name once a later time has been requested, whatever became of that retrain, and even if its own request had `allow_older`.
 It restores the published result. The name's record would not show the later time, because a cancellation returns it to the earlier one.
 
-**Cost.** After a later time was requested by mistake and cancelled, a correction of the partial snapshot needs a request. Unchanged files still get their follow-up.
+**Cost.** After a later time was requested by mistake and cancelled, a correction of the partial snapshot, or its late file, needs a request. Unchanged files still get their follow-up.
 
-**Tests.** `test_follow_up_leaves_the_files_of_a_later_time_that_has_ended` and the next, in `tests/control/test_recurring_names.py`.
+**On workers' disks**, a second model found that the follow-up still published those files, because the snapshot's key does not depend on them. There, a partial model now gets no follow-up once a later time
+of its name has been requested, even if no file has changed. Treating the follow-up's listing as changed passed its unit test, but not the reproduction, because the runner reports no unchanged listing (inferred).
+
+**Tests.** `test_follow_up_leaves_the_files_of_a_later_time_that_has_ended` and the next two, in `tests/control/test_recurring_names.py`.

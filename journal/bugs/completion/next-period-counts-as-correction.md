@@ -29,12 +29,12 @@ Unlike change times, that also shows a staged directory that is renamed, and a `
 The tests are `test_unfinished_retrain_leaves_a_rewrite_that_is_dated_before_the_request` and the three after it. Release 0.5.0 ignores the field.
 
 **A retrain that release 0.5.0 admitted** had neither that field nor a summary of its files, because a runner reported only changed listings. A model that wrote none of the code renamed the next period's
-directory into place after an upgrade, and it was published in 2 of 2 runs. A runner whose retrain lacks the field now reports its first listing (`tests/nodes/coordinator/test_admitted_replay.py`).
-That listing is checked like any other, so such a retrain now waits if it has files of an earlier time. A rename before the new leader's first listing still passes (inferred).
+directory into place after an upgrade, and it was published in 2 of 2 runs. That is open, and `tests/nodes/coordinator/test_admitted_replay.py` is an expected failure.
+An attempt made the runner report its first listing. It fixed that case, but stopped a healthy running retrain of replayed or staged files in 5 of 5 upgrades, and was undone.
 
 **A directory that is renamed on workers' disks** keeps its files' change times. On real processes, a delayed replay published a shard of the next period that was staged before the request.
 If a shard was first registered after the request, any other files have arrived after it too, so `ShardRegistry.is_next_cycle` now rejects those of a later period (`tests/training/test_renamed_cycles.py`).
-That is known only in the leader's memory. After a restart of the leader, or a second request before the rename, the shard was still published. A worker repeats its last listing then, which may precede the request,
+That is known only in the leader's memory. After a restart of the leader, after a second request before the rename, or by the follow-up of a partial model, the shard was still published. A worker repeats its last listing then, which may precede the request,
 so treating it alike would block a requested correction (inferred). `test_new_leader_leaves_a_directory_that_is_renamed_after_the_request` is an expected failure.
 
 **Open.** If the snapshot is incomplete at the request, or the storage fails then, the first complete listing may already have the backdated files.

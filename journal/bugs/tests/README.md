@@ -34,3 +34,4 @@
 - [A fault test read the age of the new model](reader-test-reads-age-of-new-model.md)
 - [The site of a fault test lost its splits before it was killed](site-loses-its-splits-before-the-kill.md)
 - [A fault test sent its request before the replica listened](stale-majority-test-reads-before-start.md)
+- [A replica's follower repaired an entry before the test did](follower-repairs-entry-before-test.md)

@@ -180,4 +180,4 @@
 - [Windows kept skipping the hours that lacked a withdrawn feature](withdrawn-feature-keeps-healthy-hours-skipped.md)
 - [One outage removed a snapshot from all later windows](worker-outage-skips-snapshot-in-later-windows.md)
 - [The hour after an ungated publication has no check for default values (open)](ungated-hour-clears-profiles.md)
-- [After a site was resumed, hours without its rows were published as complete](suspension-retires-site.md)
+- [After a site was resumed, hours without its rows were published as complete (partly open)](suspension-retires-site.md)

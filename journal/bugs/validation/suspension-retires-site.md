@@ -1,4 +1,4 @@
-# After a site was resumed, hours without its rows were published as complete
+# After a site was resumed, hours without its rows were published as complete (partly open)
 
 **Found by** a model that wrote none of the code, testing the operator's tools. Release 0.5.0 has the bug too.
 
@@ -9,7 +9,10 @@
 
 **Fix.** The shares move to `Baseline.site_suspensions`, where they do not expire during the suspension. After it, they count as recent shares for the next
 24 accepted snapshots. An override or the removal from the configuration deletes them. They apply only to a window's newest snapshot, because an older one
-may date from the suspension. If only one site remains, its shares are kept too: a snapshot of one site stores none, so a second model had that site retired by a suspension of 25 hours.
+may date from the suspension.
+
+**Still open.** A snapshot of one site stores no share, so a suspension of 25 hours retires the only other site. An attempt kept that site's shares too, and fixed the case. But it rejected healthy hours
+of a site whose share varies, required a site that had been renamed, and waived a resumed site while the other was suspended. It was undone, and an expected failure shows the bug.
 
 **Rejected on paper.** Leaving the shares in the traffic and only waiving the check. They would expire in a suspension of over 24 snapshots, windows would skip
 the suspension's hours after it, and a leader of release 0.5.0 that continues the retrain would reject it.

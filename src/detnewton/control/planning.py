@@ -7,6 +7,7 @@ from typing import NamedTuple
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.control import commands
 from detnewton.control.commands import Command, Listing
+from detnewton.control.recurring_names import find_later_time
 from detnewton.control.schedule import Discovery, find_due_retrain, is_paused
 from detnewton.control.state import ClusterState, Interruption, Retrain
 from detnewton.control.transitions import apply_command
@@ -97,6 +98,8 @@ def list_partial_retrains(state: ClusterState, config: DeploymentConfig, now: fl
         if retrain.attempt.files and not (retrain.is_cancelled or retrain.has_next_cycle_files)
         if retrain.attempt.files.suspended_sites == state.suspended_sites
         if now < retrain.requested_at + config.timing.deadline_seconds
+        # No listing of the leader would show that the workers' files are those of the later time.
+        if not (retrain.attempt.files.is_unidentified and find_later_time(retrain, state.retrains.values()))
     ]
 
 

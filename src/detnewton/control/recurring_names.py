@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -59,16 +59,22 @@ def find_next_cycle(state: ClusterState, retrain: Retrain, files: FileSet) -> Re
 
     A follow-up that nobody requested declares no correction, even with `allows_older` or if that retrain has finished.
     """
-    snapshot, old = retrain.request.snapshot, retrain.attempt.files
+    old = retrain.attempt.files
     is_requested = retrain.attempt.origin is not Origin.RETURNED_DATA
     if not (old and retrain.request.publish) or (retrain.allows_older and is_requested):
         return None
     if old.snapshot_key == files.snapshot_key or old.suspended_sites != files.suspended_sites:
         return None
-    same_target = (other for other in state.retrains.values() if other.target == retrain.target)
-    for other in state.list_publishing(retrain.request.model) if is_requested else same_target:
+    others = state.list_publishing(retrain.request.model) if is_requested else state.retrains.values()
+    return find_later_time(retrain, others)
+
+
+def find_later_time(retrain: Retrain, others: Iterable[Retrain]) -> Retrain | None:
+    """Return one of `others` that was requested after `retrain`, for a later time of the same name and target."""
+    snapshot = retrain.request.snapshot
+    for other in others:
         is_later_time = other.request.snapshot.name == snapshot.name and other.request.snapshot.is_newer_than(snapshot)
-        if is_later_time and other.request_revision > retrain.request_revision:
+        if is_later_time and other.target == retrain.target and other.request_revision > retrain.request_revision:
             return other
     return None
 

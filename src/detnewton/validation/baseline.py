@@ -114,11 +114,8 @@ class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_default
             elif number - item.resumption_number < RECENT_SNAPSHOT_COUNT:
                 suspensions[site] = item
         earlier_shares = {site: item.shares for site, item in suspensions.items()}
-        site_shares = collect_site_shares(self.traffic[-RECENT_SNAPSHOT_COUNT:], earlier_shares)
-        # A snapshot of one site stores no share, so those of the last remaining site would expire too.
-        has_one_site = len(site_shares.keys() - suspended_sites) == 1 < len(site_shares)
-        for site, shares in site_shares.items():
-            if site in suspended_sites or has_one_site:
+        for site, shares in collect_site_shares(self.traffic[-RECENT_SNAPSHOT_COUNT:], earlier_shares).items():
+            if site in suspended_sites:
                 suspensions[site] = SiteSuspension(shares[-RECENT_SNAPSHOT_COUNT:])
         return replace(self.retire_sites(suspended_sites), site_suspensions=dict(sorted(suspensions.items())))
 

@@ -41,8 +41,9 @@ def describe_absent_predecessors(membership: Membership, predecessors: set[str])
     """Neither a copy of the archive nor a failed one shows the set of replicas, which may include `predecessors`."""
     if membership.generation < FIRST_GENERATION and (absent_names := predecessors - set(membership.list_names())):
         return (
-            f"the set of replicas is unknown, and {', '.join(sorted(absent_names))} may still belong to it: run "
-            "`detnewton replica apply` with the URL of a running replica. Only if none runs, pass --force-recovery here"
+            f"the set of replicas is unknown, and {', '.join(sorted(absent_names))} may still belong to it: start "
+            "those replicas, and run `detnewton replica apply` with the URL of one. Only if their disks are lost, "
+            "pass --force-recovery to each replica that reports this"
         )
     return None
 

@@ -94,7 +94,6 @@ class RetrainRunner:
         self._listed_revision = retrain.request_revision
         """That of the last request after which the machine has required listings."""
         self._cycle_request = retrain.requested_at, retrain.allows_older
-        self._needs_write_times = retrain.request.publish and not retrain.requested_write_times
         self._silence = term.silence_histories.pop(self._key, SilenceHistory())
 
     @property
@@ -139,9 +138,6 @@ class RetrainRunner:
                         if observations.listings:  # Even if the plan ignores them, which it does without suspending.
                             break
                         continue
-                    if self._needs_write_times and files.listing:
-                        await self._save_write_times(files.listing)
-                        continue
                     self._update_cycles()
                     if decision is None and await wait_for_event(self._driver.has_decision, self._driver.timer_seconds):
                         decision = self._driver.take_decision()
@@ -159,13 +155,6 @@ class RetrainRunner:
                 await self._skip_snapshots(files.listing, error)
             except InputError as error:
                 await self._save_input_error(error)
-
-    async def _save_write_times(self, listing: WindowListing) -> None:
-        """Record the unchanged files of a recurring name, which a leader of release 0.5.0 admits without summaries."""
-        self._needs_write_times = False
-        if listing.file_summaries:
-            observations = Observations(listings={self._key: identify_files(listing)})
-            await self._term.execute_plan(observations, self.retrain.target)
 
     def _update_cycles(self) -> None:
         """A delayed machine closes no round, so it cannot learn of a repeated request at its next commit."""
