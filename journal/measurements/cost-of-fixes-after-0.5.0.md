@@ -1,6 +1,7 @@
 # The cost of the bug fixes after release 0.5.0
 
-At `89a0502c`, the newest commit that was measured, the median of `train` equals the release's, and that of the second warm hour is 21% longer, on a disturbed host.
+At `89226d0f`, the newest commit that was measured, the median of `train` is 1% longer than the release's, and those of the warm hours 5 and 6% longer.
+At `89a0502c`, the median of `train` equals the release's, and that of the second warm hour is 21% longer, on a disturbed host.
 At `be7da85e`, no job's median was more than 3% slower than in the release, whose runs a busier host had disturbed more.
 At `b8a1888d`, the median of `train` was 12% slower than in the release, within the range of the release's runs. The other jobs were 2 to 4% slower.
 At `40aaa414`, no job's median was more than 5% slower than in the release. An earlier series on a contended host
@@ -18,7 +19,21 @@ PATH=$PWD/.tools/bin:$PATH PYTHONPATH=. .venv/bin/python -P NEWER_CHECKOUT/bench
 Their independent gaps were at most 2e-10. `train --ids` has 1M rows, 13 numeric and 26 id columns, and 606,591 ids. Its gap was not checked,
 but all 24 runs took 17 rounds to an objective of 0.0531005519.
 
-## The newest commit, `89a0502c`
+## The newest commit, `89226d0f`
+
+This series had the options `--workers 8 --repeats 1`, and one untimed pair came first. The vCPUs waited for at most 1.3 s in each run. Both warm hours were slower in all three pairs.
+
+| Job | Release | `89226d0f` | Medians | Ratio |
+|---|---|---|---|---|
+| `train` | 3.32; 3.44; 3.29 | 3.61; 3.36; 3.31 | 3.32, 3.36 | 1.01 |
+| `train --workers 1` | 6.21; 5.91; 6.09 | 6.56; 5.98; 6.09 | 6.09, 6.09 | 1.00 |
+| `train --ids` | 7.76; 7.63; 7.23 | 7.93; 7.58; 7.42 | 7.63, 7.58 | 0.99 |
+| `train --ids --workers 1` | 7.86; 7.47; 7.32 | 8.01; 8.05; 7.55 | 7.47, 8.01 | 1.07 |
+| A pool of 8, the cold hour | 2.23; 2.12; 2.14 | 2.20; 2.32; 2.22 | 2.14, 2.22 | 1.04 |
+| A pool of 8, the warm hour 1 | 1.30; 1.26; 1.32 | 1.38; 1.38; 1.37 | 1.30, 1.38 | 1.06 |
+| A pool of 8, the warm hour 2 | 1.33; 1.30; 1.28 | 1.39; 1.34; 1.36 | 1.30, 1.36 | 1.05 |
+
+## At `89a0502c`
 
 This series had the options `--workers 8 --repeats 1`, and one untimed pair came first. The vCPUs waited for 21, 13 and 1 s in all during the release's runs, and 19, 10 and 30 s during the others.
 The second warm hour was slower in all three pairs, and the first in two. The cause was not traced; each publication now needs a listing and a check of the markers after its last round.

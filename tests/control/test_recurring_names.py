@@ -8,6 +8,7 @@ from detnewton.control.errors import ApiError
 from detnewton.control.planning import YIELD_SECONDS, Activity, list_partial_retrains
 from detnewton.control.state import FileSet
 from detnewton.formats.reports import RetrainState
+from testing.known_issues import check_expectation, expect_known_issue
 from tests.control.schedule_world import ScheduleWorld, compute_unix_time, format_hour
 
 
@@ -427,6 +428,22 @@ def test_follow_up_without_a_root_leaves_the_files_of_a_cancelled_time(monkeypat
     world.return_data()
     assert world.finish() != has_later_time
     assert world.get_attempt(retrain_id).state == "published"
+
+
+@pytest.mark.parametrize(
+    "has_later_time", [False, pytest.param(True, marks=expect_known_issue("the key omits the workers' files"))]
+)
+def test_running_follow_up_without_a_root_ends_at_its_next_listing_after_a_later_time(monkeypatch, has_later_time):
+    world, files = ScheduleWorld("latest"), FileSet(snapshot_key="key", digest="key", is_unidentified=True)
+    monkeypatch.setattr(world, "list_files", lambda _: files)
+    retrain_id = world.request_name("latest", 5, pattern="latest")
+    assert world.finish(coverage=0.95) and world.return_data()
+    if has_later_time:
+        monkeypatch.setattr(world, "list_files", lambda _: "it has no marker")
+        world.cancel_retrain(world.request_name("latest", 6, pattern="latest"))
+    assert world.state.list_unfinished()
+    world.apply(listings={(retrain_id, world.get_attempt(retrain_id).number): files})
+    check_expectation(world.finish() != has_later_time, world.get_attempt(retrain_id))
 
 
 @pytest.mark.parametrize("later_request", ["none", "candidate", "other_name", "cancelled"])

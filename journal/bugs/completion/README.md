@@ -35,4 +35,4 @@
 - [With recurring names, a window takes the previous day's files of a missed hour](window-takes-files-of-previous-cycle.md)
 - [On workers' disks, a returning shard or a window takes the next period's files (partly open)](workers-disks-supply-next-period.md)
 - [A sibling `dt=0000-00-00` fails every window](zero-date-refuses-window.md)
-- [A follow-up published the files of a cancelled retrain](follow-up-takes-files-of-ended-time.md)
+- [A follow-up published the files of a cancelled retrain (partly open)](follow-up-takes-files-of-ended-time.md)
