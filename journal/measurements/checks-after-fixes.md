@@ -15,3 +15,6 @@ All ran on one machine with 32 cores, which other tests shared.
 | Their 136 controls, without those of hangs and memory, which [passed earlier](hangs-and-memory-recheck.md) | `7ac07743` | All pass |
 | 36 earlier cases of inputs, order, rows, snapshots and scoring | `7ac07743` | 35 pass. A window across the repeated hour of daylight saving time is [refused without a zone](../bugs/readers/window-omits-the-repeated-hour.md); release 0.5.0 omitted that hour |
 | The scripted scenarios, seed 43, once here and once in release 0.5.0 | `05a6bd76` | The longest gaps were 3.4 s in reads and 5.6 s in publications, against 2.7 s and 3.0 s. Those of a restart were the longest, and evictions had at most 0.2 s and 2.7 s, against 1.0 s and 2.5 s. One scenario [failed](../bugs/validation/resumed-site-counts-as-default-value.md) |
+| `make faults`, seed 44, 8 jobs on 14 cores | `25d3e964` | 3,610 faults, no violation |
+| `make acceptance` | `25d3e964` | 342 faults, no violation |
+| The 162 and the 129 reproductions | `25d3e964` | 159 and 129 pass. Those of moved replicas, a corrupt database and frequent reverts fail |
