@@ -1,38 +1,37 @@
-"""The check for default values in the hour after a publication with `gate = false`."""
+"""What a retrain without the gate measures does not loosen the checks of later retrains."""
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
-from scipy.special import expit
 
-from testing.known_issues import check_expectation, expect_known_issue
-from tests.validation.trainer import Hour, Trainer
-
-ROW_COUNT = 20_000
+from tests.validation.offset_hours import build_hour, start_trainer
+from tests.validation.trainer import Trainer
 
 
-def build_hour(number, has_default_value):
-    generator = np.random.default_rng(number)
-    values, other_values = generator.normal(size=(2, ROW_COUNT))
-    labels = generator.random(ROW_COUNT) < expit(0.6 * values + other_values - 2)
-    if has_default_value:
-        values[::25] = -30
-    return Hour(number, {"a": {"x": values, "y": other_values, "label": labels}})
+def build_shuffled_hour(number):
+    hour = build_hour(number)
+    np.random.default_rng(number).shuffle(hour.sites["site"]["label"])
+    return hour
 
 
-def find_violations_after_ungated_hour(has_ungated_default_value):
-    trainer = Trainer(window=1)
-    for number, gate in enumerate([True, True, False]):
+def build_shifted_hour(number):
+    return build_hour(number, lambda offsets: offsets + 4)
+
+
+@pytest.mark.parametrize(
+    ("build_faulty_hour", "cause"), [(build_shuffled_hour, "normalized entropy"), (build_shifted_hour, "other units")]
+)
+def test_the_fault_of_an_ungated_hour_is_rejected_when_it_recurs(build_faulty_hour, cause):
+    trainer, _ = start_trainer(window=1)
+    for hour, gate in (build_faulty_hour(3), False), (build_hour(4), False), (build_hour(5), True):
         trainer.settings = replace(trainer.settings, gate=gate)
-        assert trainer.run_retrain([build_hour(number, has_ungated_default_value and not gate)]).violations == []
+        assert trainer.run_retrain([hour]).violations == []
+    assert cause in "; ".join(trainer.run_retrain([build_faulty_hour(6)]).violations)
+
+
+def test_ungated_first_hours_with_a_wrong_offset_do_not_block_healthy_hours():
+    trainer = Trainer(window=1, offset="offset", gate=False)
+    for number in range(2):
+        trainer.run_retrain([build_shifted_hour(number)])
     trainer.settings = replace(trainer.settings, gate=True)
-    return trainer.run_retrain([build_hour(3, True)]).violations
-
-
-def test_value_that_the_ungated_hour_has_introduced_is_accepted():
-    assert find_violations_after_ungated_hour(True) == []
-
-
-@expect_known_issue("an ungated publication clears the accepted profiles")
-def test_new_default_value_is_rejected_after_an_ungated_hour():
-    violations = find_violations_after_ungated_hour(False)
-    check_expectation("default value" in str(violations), violations)
+    assert [trainer.run_retrain([build_hour(number)]).violations for number in (2, 3)] == [[], []]

@@ -9,4 +9,4 @@
 **Failed attempts.** Keeping the earlier profiles rejected that hour, but also a healthy one after an ungated hour had introduced the same value on purpose.
 Building profiles from the ungated hour changed nothing: the inferred reason is that its rounds collect no sampled modes.
 
-**Tests.** `tests/validation/test_ungated_hours.py` has both cases. The first is an expected failure.
+**Tests.** `tests/validation/test_ungated_default_values.py` has both cases. The first is an expected failure.
