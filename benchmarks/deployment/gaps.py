@@ -7,7 +7,7 @@ import numpy as np
 
 from benchmarks.deployment.plan import parse_snapshot_name
 from benchmarks.deployment.snapshots import count_file_rows
-from benchmarks.verification import estimate_gap
+from benchmarks.verification import compute_penalized_point, estimate_gap
 
 
 class GapChecker:
@@ -35,7 +35,7 @@ class GapChecker:
         row_count, loss, *gradient = np.sum(parts, axis=0)
         if row_count != round(model["coverage"] * len(hours) * sum(count_file_rows(self._plan, name).values())):
             return None
-        point = np.array([*model["coefficients"], model["intercept"]])
+        point = compute_penalized_point(model)
         hessian = row_count * compute_mean_hessian(sampled_events, len(point))
         return estimate_gap(point, model["l2"], [(row_count, loss, np.array(gradient), hessian)])
 

@@ -10,7 +10,7 @@ import msgspec
 
 from detnewton import Client
 from detnewton.config.deployment import load_config
-from detnewton.datasets.synthetic.spec import Layout, ShardSizes, SyntheticSpec
+from detnewton.datasets.synthetic.spec import FileLayout, Layout, ShardSizes, SyntheticSpec
 from detnewton.security.credentials import read_token
 from detnewton.security.tokens import Role
 
@@ -44,6 +44,8 @@ class Series(msgspec.Struct, forbid_unknown_fields=True):
     unusual_share: float = 0.0
     """Of the worker machines: their rows come from a further region, with its own features and click rate."""
     sizes: ShardSizes = ShardSizes.EVEN
+    file_layout: FileLayout = FileLayout.PLAIN
+    """A layout with nulls is trained with the setting `missing = "indicator"`."""
     id_columns: int = 0
     id_values: int = 4_200_000
     """Of the largest id column. 26 columns then have 16.1 million ids."""
@@ -110,6 +112,7 @@ class Plan(msgspec.Struct):
             rows_per_shard=series.rows // (series.files * series.window),
             feature_count=self.feature_count,
             layout=Layout.REGIONAL,
+            file_layout=series.file_layout,
             sizes=series.sizes,
             site_count=region_count,
             hour=generated_hour,

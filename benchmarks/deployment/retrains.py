@@ -78,7 +78,8 @@ def main():
     client = create_client(arguments.directory, timeout_seconds=arguments.timeout_seconds, model=name)
     worker_count = sum(machine.worker_count for machine in plan.machines.values())
     id_settings = {"ids": ["id*"]} if plan.series[name].id_columns else {}
-    settings = {"window": plan.series[name].window} | id_settings | arguments.settings
+    null_settings = {"missing": "indicator"} if plan.series[name].file_layout.has_nulls else {}
+    settings = {"window": plan.series[name].window} | id_settings | null_settings | arguments.settings
     log_directory = plan.get_log_directory(arguments.host)
     log_directory.mkdir(parents=True, exist_ok=True)
     for hour in range(find_next_hour(client, plan, name), plan.series[name].hours)[: arguments.count]:

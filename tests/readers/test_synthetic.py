@@ -10,9 +10,10 @@ import pytest
 from scipy.special import expit
 from scipy.stats import kurtosis
 
+from benchmarks.verification import read_batches
 from detnewton.datasets.synthetic.files import write_snapshot
 from detnewton.datasets.synthetic.rows import compute_row_counts, compute_true_model, concatenate_rows, generate_shard
-from detnewton.datasets.synthetic.spec import Layout, ShardSizes, SyntheticSpec
+from detnewton.datasets.synthetic.spec import FileLayout, Layout, ShardSizes, SyntheticSpec
 from detnewton.errors import InputError
 
 SPEC = SyntheticSpec(shard_count=20, rows_per_shard=5000, feature_count=100)
@@ -144,3 +145,34 @@ def test_stray_shards_and_invalid_indices_are_refused_before_any_write(tmp_path)
 def test_invalid_spec_names_the_field(fields):
     with pytest.raises(InputError, match=next(iter(fields))):
         SyntheticSpec(**fields)
+
+
+@pytest.mark.parametrize("file_layout", FileLayout)
+def test_each_file_layout_stores_the_generated_rows(tmp_path, file_layout):
+    spec = SyntheticSpec(shard_count=1, rows_per_shard=70_000, feature_count=40, file_layout=file_layout)
+    (path,), expected = write_snapshot(spec, tmp_path), generate_shard(spec, 0)
+    names = spec.get_feature_names()
+    features, labels = zip(*read_batches(path, names, dict.fromkeys(names, np.nan)), strict=True)
+    np.testing.assert_array_equal(np.concatenate(features).astype(np.float32), expected.features)
+    np.testing.assert_array_equal(np.concatenate(labels), expected.labels)
+    assert 0.025 < expected.labels.mean() < 0.035
+    assert np.isnan(expected.features).any(axis=0).sum() == (4 if "nulls" in file_layout else 0)
+
+
+def test_typed_columns_have_the_encodings_of_spark(tmp_path):
+    spec = SyntheticSpec(shard_count=1, rows_per_shard=5000, feature_count=10, file_layout=FileLayout.ZSTD_NULLS)
+    group = pq.read_metadata(*write_snapshot(spec, tmp_path)).row_group(0)
+    chunks = list(map(group.column, range(10)))
+    assert {chunk.compression for chunk in chunks} == {"ZSTD"}
+    assert {chunk.physical_type for chunk in chunks} == {"INT64", "DOUBLE"}
+    assert [index for index, chunk in enumerate(chunks) if not chunk.has_dictionary_page] == [2, 8]
+    assert [index for index, chunk in enumerate(chunks) if chunk.statistics.null_count] == [1, 5, 8]
+
+
+def test_spark_vectors_are_both_sparse_and_dense(tmp_path):
+    spec = SyntheticSpec(shard_count=1, rows_per_shard=5000, feature_count=40, file_layout=FileLayout.VECTOR)
+    vectors = pq.read_table(*write_snapshot(spec, tmp_path))["features"].to_pylist()
+    assert {(item["type"], item["size"], item["indices"] is None) for item in vectors} == {
+        (0, 40, False),
+        (1, None, True),
+    }

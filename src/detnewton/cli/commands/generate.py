@@ -6,7 +6,7 @@ from pathlib import Path
 
 from detnewton.cli.options import add_json_option
 from detnewton.cli.output import print_result
-from detnewton.datasets.synthetic.spec import Layout, ShardSizes, SyntheticSpec
+from detnewton.datasets.synthetic.spec import FileLayout, Layout, ShardSizes, SyntheticSpec
 
 NUMERIC_OPTIONS = (
     ("--shards", "shard_count", "number of files"),
@@ -31,6 +31,13 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
         )
     parser.add_argument(
         "--layout", type=Layout, choices=list(Layout), default=defaults.layout, help="how shards differ from each other"
+    )
+    parser.add_argument(
+        "--file-layout",
+        type=FileLayout,
+        choices=list(FileLayout),
+        default=defaults.file_layout,
+        help="column types and Parquet options: float32 columns, or those that Spark and Iceberg write",
     )
     parser.add_argument("--sizes", type=ShardSizes, choices=list(ShardSizes), default=defaults.sizes)
     parser.add_argument("--weights", dest="has_weights", action="store_true", help="add a `weight` column")

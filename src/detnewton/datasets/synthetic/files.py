@@ -1,6 +1,5 @@
 """Synthetic click data as Parquet files."""
 
-import threading
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -9,37 +8,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from detnewton.concurrency.resources import count_cores
-from detnewton.datasets.synthetic.ids import build_id_array
-from detnewton.datasets.synthetic.rows import SyntheticRows, generate_blocks
-from detnewton.datasets.synthetic.spec import LABEL_COLUMN, OFFSET_COLUMN, WEIGHT_COLUMN, SyntheticSpec
+from detnewton.datasets.synthetic.file_layouts import choose_writer_options, generate_row_groups
+from detnewton.datasets.synthetic.spec import SyntheticSpec
 from detnewton.errors import InputError
 from detnewton.files import replace_atomically
-from detnewton.model.arrow_arrays import convert_to_arrow
 from detnewton.readers.names import SUCCESS_MARKER
 
-# Dictionaries for continuous columns would make writing over 10 times slower (journal/decisions/synthetic-data.md).
-_PARQUET_OPTIONS = {
-    "write_statistics": False,
-    "write_batch_size": 65_536,
-    "write_page_checksum": True,
-}
 _WRITE_BUFFER_BYTES = 2**20
-_WRAPPING_LOCK = threading.Lock()
-"""Arrow releases the GIL for each column, and threads that compete for it there make small shards 2 to 3x slower."""
-
-
-def _build_table(spec: SyntheticSpec, rows: SyntheticRows) -> pa.Table:
-    columns = dict(zip(spec.get_feature_names(), rows.features.T, strict=True))
-    columns[LABEL_COLUMN] = rows.labels
-    if spec.has_weights:
-        columns[WEIGHT_COLUMN] = rows.weights
-    if spec.has_offsets:
-        columns[OFFSET_COLUMN] = rows.offsets
-    id_arrays = [build_id_array(index, ids) for index, ids in enumerate(rows.ids)]
-    with _WRAPPING_LOCK:
-        return pa.Table.from_arrays(
-            [*map(convert_to_arrow, columns.values()), *id_arrays], names=[*columns, *spec.get_id_names()]
-        )
 
 
 def _get_shard_path(spec: SyntheticSpec, shard_index: int, output_directory: Path) -> Path:
@@ -47,9 +22,9 @@ def _get_shard_path(spec: SyntheticSpec, shard_index: int, output_directory: Pat
 
 
 def write_shard(spec: SyntheticSpec, shard_index: int, output_directory: Path) -> Path:
-    """Write one shard atomically, holding at most three row groups in memory, and return its path."""
+    """Write one shard atomically, holding at most two row groups in memory, and return its path."""
     path = _get_shard_path(spec, shard_index, output_directory)
-    tables = (_build_table(spec, block) for block in generate_blocks(spec, shard_index))
+    tables = generate_row_groups(spec, shard_index)
     table: pa.Table | None = next(tables)
     assert table is not None
     with (
@@ -57,9 +32,7 @@ def write_shard(spec: SyntheticSpec, shard_index: int, output_directory: Path) -
         ThreadPoolExecutor(1) as executor,
         # Append mode avoids a truncation, after which ext4 would flush the file when it is closed.
         pa.BufferedOutputStream(pa.OSFile(str(temporary_path), "ab"), _WRITE_BUFFER_BYTES) as stream,
-        pq.ParquetWriter(
-            stream, table.schema, use_dictionary=spec.get_id_names() or False, **_PARQUET_OPTIONS
-        ) as writer,
+        pq.ParquetWriter(stream, table.schema, **choose_writer_options(spec)) as writer,
     ):
         while table is not None:
             next_table = executor.submit(next, tables, None)

@@ -31,7 +31,10 @@ _CALIBRATION_ROWS_PER_SHARD = 128
 
 @dataclass(frozen=True)
 class SyntheticRows:
-    """`features` is column-major float32 (row_count, feature_count), `labels` int8, the others float32."""
+    """`features` is column-major float32 (row_count, feature_count), with NaN for a null.
+
+    `labels` is int8, and `weights` and `offsets` are float32.
+    """
 
     features: np.ndarray
     labels: np.ndarray
@@ -87,8 +90,8 @@ def compute_true_model(spec: SyntheticSpec) -> tuple[np.ndarray, float]:
     """
     plane = create_random_generator(spec.seed, RandomStream.COEFFICIENTS).normal(size=(spec.feature_count, 2))
     angle = _HOURLY_ROTATION * spec.hour
-    direction = plane[:, 0] * math.cos(angle) + plane[:, 1] * math.sin(angle)
-    chain = build_column_chain(spec.seed, spec.feature_count)
+    chain = build_column_chain(spec.seed, spec.feature_count, spec.file_layout)
+    direction = (plane[:, 0] * math.cos(angle) + plane[:, 1] * math.sin(angle)) / chain.deviations
     generator = create_random_generator(spec.seed, RandomStream.CALIBRATION)
     profiles = [build_shard_profile(spec, index) for index in _choose_calibration_shards(spec)]
     products = np.array(
@@ -112,13 +115,15 @@ def _generate_block(spec: SyntheticSpec, shard_index: int, block_index: int, row
     generator = create_random_generator(spec.seed, RandomStream.ROWS, spec.hour, shard_index, block_index)
     coefficients, intercept = compute_true_model(spec)
     profile = build_shard_profile(spec, shard_index)
-    chain = build_column_chain(spec.seed, spec.feature_count)
+    chain = build_column_chain(spec.seed, spec.feature_count, spec.file_layout)
     columns, products = generate_columns(generator, chain, profile, coefficients, row_count)
     thresholds = generator.logistic(size=row_count)
     offsets = generator.normal(0, _OFFSET_DEVIATION, row_count) if spec.has_offsets else np.zeros(row_count)
     weights = generator.gamma(2, 0.5, row_count) if spec.has_weights else np.ones(row_count)
     ids, id_margins = generate_ids(generator, spec, shard_index, row_count)
     labels = products + id_margins + offsets + (intercept + profile.margin_shift) > thresholds
+    for index in np.flatnonzero(chain.null_rates):
+        columns[index, generator.random(row_count, np.float32) < chain.null_rates[index]] = np.nan
     return SyntheticRows(
         columns.T, labels.astype(np.int8), weights.astype(np.float32), offsets.astype(np.float32), tuple(ids)
     )
@@ -170,5 +175,5 @@ def concatenate_rows(parts: Iterable[SyntheticRows]) -> SyntheticRows:
 
 
 def generate_shard(spec: SyntheticSpec, shard_index: int) -> SyntheticRows:
-    """Return one shard: the same values as its Parquet file."""
+    """Return one shard: the values of its Parquet file, rounded to float32."""
     return concatenate_rows(generate_blocks(spec, shard_index))

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from detnewton.errors import InputError
 
+VECTOR_COLUMN = "features"
 LABEL_COLUMN = "label"
 WEIGHT_COLUMN = "weight"
 OFFSET_COLUMN = "offset"
@@ -25,6 +26,32 @@ class Layout(enum.StrEnum):
     """Regional, and each shard has its own shifts and scales; a binary feature occurs on about 4% of the shards."""
 
 
+class FileLayout(enum.StrEnum):
+    """The types of the feature columns, and the options of the Parquet writer."""
+
+    PLAIN = "plain"
+    """Mostly continuous float32 columns, without dictionaries. They are the fastest to write."""
+    SPARK = "spark"
+    """Nullable int64 and float64 columns of flags, counts, rates and continuous values, with Spark's writer options."""
+    SPARK_NULLS = "spark-nulls"
+    """As `SPARK`, and a tenth of the columns have 1% to 20% of nulls."""
+    ZSTD = "zstd"
+    """As `SPARK`, with Iceberg's default codec."""
+    ZSTD_NULLS = "zstd-nulls"
+    LIST = "list"
+    """The values of `SPARK` in one column of float32 lists."""
+    VECTOR = "vector"
+    """The values of `SPARK` in one column of Spark ML vectors, each sparse or dense."""
+
+    @property
+    def has_nulls(self) -> bool:
+        return self in (FileLayout.SPARK_NULLS, FileLayout.ZSTD_NULLS)
+
+    @property
+    def has_vectors(self) -> bool:
+        return self in (FileLayout.LIST, FileLayout.VECTOR)
+
+
 class ShardSizes(enum.StrEnum):
     EVEN = "even"
     ZIPF = "zipf"
@@ -39,6 +66,7 @@ class SyntheticSpec:
     """The mean, when `sizes` is ZIPF."""
     feature_count: int = 100
     layout: Layout = Layout.SHUFFLED
+    file_layout: FileLayout = FileLayout.PLAIN
     sizes: ShardSizes = ShardSizes.EVEN
     click_rate: float = 0.03
     site_count: int = 5
@@ -62,6 +90,8 @@ class SyntheticSpec:
             raise InputError(f"click_rate must be between 0.0001 and 0.9, got {self.click_rate}")
         if self.layout not in list(Layout):
             raise InputError(f"layout must be one of {', '.join(Layout)}, got {self.layout!r}")
+        if self.file_layout not in list(FileLayout):
+            raise InputError(f"file_layout must be one of {', '.join(FileLayout)}, got {self.file_layout!r}")
         if self.sizes not in list(ShardSizes):
             raise InputError(f"sizes must be one of {', '.join(ShardSizes)}, got {self.sizes!r}")
 
@@ -70,6 +100,8 @@ class SyntheticSpec:
             raise InputError(f"shard_index must be between 0 and {self.shard_count - 1}, got {shard_index}")
 
     def get_feature_names(self) -> list[str]:
+        if FileLayout(self.file_layout).has_vectors:
+            return [f"{VECTOR_COLUMN}[{index}]" for index in range(self.feature_count)]
         return [f"x{index:03d}" for index in range(self.feature_count)]
 
     def get_id_names(self) -> list[str]:
