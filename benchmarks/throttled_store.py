@@ -8,6 +8,7 @@ import socket
 import time
 from collections import defaultdict
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 from aiohttp import web
 
@@ -58,7 +59,7 @@ class ThrottledStore:
         return web.Response(text=body)
 
     async def _get_object(self, request):
-        path = (self._root.parent / request.match_info["key"]).resolve()
+        path = Path(os.path.normpath(self._root.parent / request.match_info["key"]))  # It may be a symbolic link.
         if not (path.is_relative_to(self._root) and path.is_file()):
             return web.Response(status=404)
         start, stop, _ = request.http_range.indices(size := path.stat().st_size)

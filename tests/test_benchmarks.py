@@ -34,7 +34,7 @@ ARGUMENTS = {
     "elastic_net": "scikit-learn --peer-python {python} --rows 8000 --features 3 --workers 1 --penalty 1e-2 1e-3",
     "estimator": "--rows 3000 --repeats 1",
     "file_count_growth": "--rows 4000 --files 4 --repeats 1",
-    "file_layouts": "--layouts float64 --rows 8000 --features 3 --repeats 1",
+    "file_layouts": "--layouts zstd-nulls list --rows 8000 --features 3 --repeats 1",
     "frame_scoring": "--columns 3 --calls 1",
     "gate_changes": "--settings 1 --hours 1 --processes 1 --cells 100000 --first-seed 3 --changes 'dropped column'",
     "gate_conflicts": "--weeks 1 --hours 1",
@@ -76,7 +76,8 @@ ARGUMENTS = {
     "streamed_rounds": "--workers 2 --rows 5000 --features 3 --warm-hours 1",
     "summary_reads": "--rows 100000 --features 3 --workers 2 --threads 1",
     "tables": "--rows 4000 --features 3 --shards 2 --repeats 1 --warmups 0 --hours 3 --files-per-hour 2 --window 2",
-    "warm_worker": "--rows 20000 --features 3 --threads 1",
+    "warm_worker": "--rows 20000 --features 3 --warm-hours 1 --pause-seconds 0",
+    "warm_worker:s3": "--file-layout vector --s3 --rows 20000 --features 9 --warm-hours 1 --pause-seconds 0",
     "wide_area_faults": "--trials 1 --node relay",
     "worker_roofline": "--files 2 --rows 30000 --features 8 --repeats 1 --layouts plain",
 }
@@ -156,8 +157,8 @@ def test_spark_output_runs_on_files_in_the_layout_of_spark(tmp_path):
     assert "cells are equal" in output and "hour=00, 2 files" in output
 
 
-@pytest.mark.parametrize("id_column_count", [0, 3])
-def test_deployment_benchmark_runs(tmp_path, id_column_count):
+@pytest.mark.parametrize(("id_column_count", "file_layout"), [(0, "plain"), (0, "spark-nulls"), (3, "plain")])
+def test_deployment_benchmark_runs(tmp_path, id_column_count, file_layout):
     plan, hosts, reads_path = tmp_path / "plan", ["127.0.7.1", "127.0.7.2"], tmp_path / "reads.log"
 
     def run_on_hosts(module, *arguments):
@@ -173,7 +174,8 @@ def test_deployment_benchmark_runs(tmp_path, id_column_count):
         options += ["--features=5", f"--port={stack.enter_context(PortReservations()).reserve_free_port()}"]
         options += [f"--replicas=east={hosts[0]}", f"--relays=east={hosts[0]}"]
         options += ["--workers", *(f"east={host}" for host in hosts)]
-        options += [f"--series=default,rows=20000,files=2,cases=cold,id_columns={id_column_count},id_values=1000"]
+        series = f"default,rows=20000,files=2,cases=cold,file_layout={file_layout}"
+        options += [f"--series={series},id_columns={id_column_count},id_values=1000"]
         run_benchmark("deployment.prepare", plan, *options)
         run_on_hosts("machine", "generate", "default")
         run_concurrently("hashes")
