@@ -256,6 +256,18 @@ def test_progress_shows_each_workers_state(run_warm):
     assert (move.worker, move.byte_count, move.cause) == (VICTIM, FULL_SHARE_BYTES / 2, MoveCause.SILENT)
 
 
+@pytest.mark.parametrize("has_slow_new_pages", [False])
+def test_a_worker_that_is_silent_and_then_disconnects_is_reported_as_disconnected(run_warm):
+    class SilentThenDead(UnreachableWorkers):
+        def is_alive(self, worker, now):
+            return worker != VICTIM or now < 5.4
+
+    (silent_move,) = run_warm(SilentThenDead([VICTIM], start=0.5), timeout=5.3).progress.moves
+    assert (silent_move.worker, silent_move.cause) == (VICTIM, MoveCause.SILENT)
+    result = run_warm(SilentThenDead([VICTIM], start=0.5))
+    assert [move.cause for move in result.summaries[0].moves if move.worker == VICTIM] == [MoveCause.DISCONNECTED]
+
+
 @expect_exceeded_limit("speculative tasks start only when another worker is idle")
 def test_the_whole_share_of_a_silent_worker_moves_within_two_seconds(run_warm):
     moves = run_warm(UnreachableWorkers([VICTIM], start=0.5), timeout=2.5).progress.moves

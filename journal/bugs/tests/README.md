@@ -35,3 +35,4 @@
 - [The site of a fault test lost its splits before it was killed](site-loses-its-splits-before-the-kill.md)
 - [A fault test sent its request before the replica listened](stale-majority-test-reads-before-start.md)
 - [A replica's follower repaired an entry before the test did](follower-repairs-entry-before-test.md)
+- [A dashboard test read a move of round 1](move-test-reads-first-round.md)

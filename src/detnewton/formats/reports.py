@@ -60,6 +60,7 @@ class SplitMove(msgspec.Struct, frozen=True, kw_only=True):
     """The age of the retrain when the first one started."""
     worker: str
     cause: MoveCause
+    """DISCONNECTED if the worker is no longer connected, and otherwise the cause of the round's first move."""
     split_count: int
     byte_count: int
     recipient_count: int

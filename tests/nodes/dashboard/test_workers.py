@@ -90,26 +90,31 @@ def test_speculative_tasks_and_stages_remain_after_the_retrain(tmp_path, start_c
     options = ["--workers", 3, "--sites", "east,west", "--set", "snapshots.site_partition=region"]
     cluster = start_cluster(tmp_path / "data", *options, replica_count=1)
     page.goto(f"{cluster.urls[0]}/#token={cluster.reader_token}")
+    survivors = ["worker-0", "worker-1", "worker-2"]
     cluster.pause_node("worker-1")  # Round 1 cannot close without the only worker of west.
     try:
         retrain_id = cluster.client.submit_retrain("hour-1")
         wait_until(lambda: (progress := cluster.client.get_retrain(retrain_id).progress) and progress.coverage > 0.79)
         cluster.pause_node("worker-0")
-        cluster.pause_node("worker-2")  # No speculative task starts in round 2 until worker-0 has disconnected.
+        cluster.pause_node("worker-2")  # Round 2 cannot close without the workers of east.
         cluster.resume_node("worker-1")
-        wait_until(lambda: cluster.client.get_retrain(retrain_id).progress.round_number == 2)
-        cluster.kill_node("worker-0")
+        progress = wait_until(lambda: (p := cluster.client.get_retrain(retrain_id).progress).round_number == 2 and p)
+        # On a busy machine, round 1 may have moved any number of splits away from a slow worker.
+        east_workers = [activity for activity in progress.workers if activity.site == "east"]
+        killed_worker = max(east_workers, key=lambda activity: activity.split_count).worker
+        cluster.kill_node(killed_worker.removeprefix("pool-east:"))
+        survivors.remove(killed_worker.removeprefix("pool-east:"))
         wait_until(lambda: sum(worker.state == "connected" for worker in cluster.client.get_status().workers) == 2)
     finally:
-        cluster.resume_node("worker-1")
-        cluster.resume_node("worker-2")
+        for name in survivors:
+            cluster.resume_node(name)
     retrain = cluster.client.wait_for_retrain(retrain_id)
     moves = [move for item in retrain.rounds for move in cluster.client.get_round(item.version).moves]
-    move = next(move for move in moves if move.worker == "pool-east:worker-0")
+    (move,) = (move for move in moves if (move.worker, move.round_number) == (killed_worker, 2))
     assert (retrain.state, move.cause, move.recipient_count) == ("published", "disconnected", 1)
 
     page.reload()
-    expect(page.locator("#moves")).to_contain_text(f"pool-east:worker-0it disconnected{move.split_count} (")
+    expect(page.locator("#moves")).to_contain_text(f"{killed_worker}it disconnected{move.split_count} (")
     expect(page.locator("#stages")).to_contain_text(re.compile("loading .*computing .*combining"))
     widths = page.locator(".stages > div").evaluate_all("(bars) => bars.map((bar) => parseFloat(bar.style.width))")
     assert sum(widths) == pytest.approx(100, abs=1)

@@ -10,6 +10,7 @@ import numpy as np
 
 from detnewton.formats.reports import (
     MAX_LISTED_SHARD_COUNT,
+    MoveCause,
     Progress,
     RetrainState,
     SplitMove,
@@ -165,7 +166,7 @@ class ProgressReporter:
                 round_number=supervisor.collector.request.tag.round_number if supervisor.collector else 0,
                 age_seconds=start_time - self._submit_time,
                 worker=worker.name,
-                cause=cause,
+                cause=cause if worker.is_connected else MoveCause.DISCONNECTED,
                 split_count=len(recipients),
                 byte_count=round(supervisor.table.byte_counts[list(recipients)].sum()),
                 recipient_count=len(set(recipients.values())),
