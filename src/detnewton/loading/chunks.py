@@ -17,7 +17,7 @@ import xxhash
 from detnewton.errors import InputError
 from detnewton.formats.conventions import Convention
 from detnewton.formats.splits import SplitSize, SplitSummary
-from detnewton.model.encoding import IdColumn
+from detnewton.loading.column_plans import ColumnPlan
 from detnewton.model.id_types import StoredIdColumn
 from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.ids.block import IdBlock
@@ -51,40 +51,6 @@ _LONG_CHUNK_ROW_BYTES = 96
 """For each row beyond the former: copies of the label, the weight and the offset, and two threads' columns."""
 _LOADING_ENTRY_BYTES = 64
 """For an entry of a list of ids: Arrow's levels and values, its key, and copies of its slot and value."""
-
-
-@dataclass(frozen=True)
-class ColumnPlan:
-    """How the files of one schema provide the features."""
-
-    feature_names: tuple[str, ...]
-    input_names: list[str]
-    segment_names: dict[str, bool]
-    """The columns of the setting `segments`, and whether the file has each."""
-    indexes: dict[str, int]
-    """The index of each feature that the file has, in file order."""
-    absent_indexes: list[int]
-    absent_values: dict[str, float]
-    """The value of each encoded feature where its column is absent."""
-    allows_missing: bool
-    flat_names: list[str | None]
-    """For each feature, the numeric column whose finite values it has unchanged, if the page decoder knows its type."""
-    item_sizes: np.ndarray
-    """For each feature, the bytes of the float that holds it exactly."""
-    row_byte_count: int
-    """About what a loaded row takes, if every column that may have rounding errors does."""
-    buffer_row_byte_count: int
-    """What a row takes in addition until its chunk is loaded."""
-    mismatch: str | None
-    """How the file's own features differ from the requested ones."""
-    id_names: frozenset[str] = frozenset()
-    """The columns of id fields that the file has."""
-    list_names: tuple[str, ...] = ()
-    """The stored name of each that holds lists or vectors, once for each of its fields."""
-    flat_id_names: dict[str, str] = field(default_factory=dict)
-    """The stored name of each that the page decoder may read, because it holds texts or signed integers."""
-    uncovered_id_columns: dict[IdColumn, StoredIdColumn] = field(default_factory=dict)
-    """See `find_uncovered_id_columns`."""
 
 
 @dataclass(frozen=True)

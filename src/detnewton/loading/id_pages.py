@@ -5,7 +5,6 @@ from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 import numpy as np
-import pyarrow as pa
 
 from detnewton.loading.chunks import Chunk
 from detnewton.model.encoding import IdColumn
@@ -13,10 +12,8 @@ from detnewton.model.ids.identities import IDENTITY_RULES
 from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.native import call_kernel
 from detnewton.readers.errors import translate_read_errors
-from detnewton.readers.file_context import TEXT_TYPES
 from detnewton.readers.parquet.kernels.fields import SCRATCH_BYTES, Job, PhysicalType
 
-_FLAT_TYPES = {*TEXT_TYPES, pa.int32(), pa.int64()}
 _READ_BYTES = 8 * 2**20
 """The most that a thread reads at once. Arrow streams a larger column."""
 _MAX_PAGE_VALUE_COUNT = 2**18
@@ -28,10 +25,6 @@ class DecodedIds(NamedTuple):
     """Only the first is `NULL_KEY`. The next column overwrites them."""
     indices: np.ndarray
     """The uint32 index of each row's key."""
-
-
-def is_flat_id_type(data_type: pa.DataType | None) -> bool:
-    return (data_type.value_type if isinstance(data_type, pa.DictionaryType) else data_type) in _FLAT_TYPES
 
 
 def decode_id_columns(chunk: Chunk, columns: Sequence[IdColumn]) -> Iterator[tuple[IdColumn, DecodedIds | None]]:

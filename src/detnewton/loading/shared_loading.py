@@ -15,8 +15,9 @@ import numpy as np
 
 from detnewton.errors import InputError
 from detnewton.formats.conventions import Convention, ConventionKind
-from detnewton.loading.chunks import Chunk, ChunkLoader, ChunkSummary, ColumnPlan, Segment
-from detnewton.loading.split_reader import FilePlan, Schema, SplitReader, get_dense_encoding, plan_columns
+from detnewton.loading.chunks import Chunk, ChunkLoader, ChunkSummary, Segment
+from detnewton.loading.column_plans import ColumnPlan, Schema, plan_columns
+from detnewton.loading.split_reader import FilePlan, SplitReader, get_dense_encoding
 from detnewton.model.cell_text import fold_name
 from detnewton.model.encoding import Encoding
 from detnewton.numerics.limits import count_row_bytes

@@ -13,25 +13,23 @@ from typing import NamedTuple, Protocol
 
 import msgspec
 import numpy as np
-import pyarrow as pa
 import xxhash
 
 from detnewton.datasets.fingerprint import read_missing_pages
 from detnewton.datasets.listing import measure_split
 from detnewton.datasets.partitions import is_added_field
 from detnewton.datasets.snapshots import DataFile
-from detnewton.errors import DetnewtonError, InputError, MemoryLimitError, format_names
+from detnewton.errors import DetnewtonError, InputError, MemoryLimitError
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import Split, SplitSize, sum_sizes
-from detnewton.loading.chunks import Chunk, ChunkLoader, ChunkRoles, ChunkSummary, ColumnPlan, Segment
+from detnewton.loading.chunks import Chunk, ChunkLoader, ChunkRoles, ChunkSummary, Segment
+from detnewton.loading.column_plans import ColumnPlan, Schema, plan_columns
 from detnewton.loading.corrections import compute_corrections, select_readable_corrections
 from detnewton.loading.encoding_advice import explain_error
 from detnewton.loading.id_blocks import SnapshotDictionaries, load_id_blocks
-from detnewton.loading.id_pages import is_flat_id_type
-from detnewton.model.encoding import Encoding, FeatureKind, group_feature_names, list_id_columns
+from detnewton.model.encoding import Encoding, group_feature_names
 from detnewton.model.id_types import StoredIdColumn
 from detnewton.model.scoring import fold_column_name
-from detnewton.numerics.limits import count_row_bytes
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
@@ -39,9 +37,6 @@ from detnewton.objective.corrections import Correction
 from detnewton.objective.id_fields import divide_columns
 from detnewton.readers.arrow.batches import BatchSizes, measure_batch_bytes
 from detnewton.readers.columns import (
-    check_columns,
-    check_filter_columns,
-    check_id_columns,
     get_role_columns,
     match_columns,
     narrow_settings,
@@ -49,7 +44,7 @@ from detnewton.readers.columns import (
 )
 from detnewton.readers.encoded_columns import encode_span
 from detnewton.readers.errors import translate_read_errors
-from detnewton.readers.id_columns import count_list_entries, find_uncovered_id_columns, list_stored_id_columns
+from detnewton.readers.id_columns import count_list_entries, list_stored_id_columns
 from detnewton.readers.names import FileFormat, get_codec
 from detnewton.readers.parquet.byte_ranges import measure_footer, read_tail
 from detnewton.readers.parquet.pages import measure_chunks
@@ -85,8 +80,6 @@ _REMOTE_FILE_COUNT = 16
 """The files of a packed split whose first requests overlap. Parsing in those threads would contend for the GIL."""
 _RECEIVING_SHARE = 0.9
 """Of a remote chunk's progress. The leader deals more splits as it rises, so the link does not wait for decoding."""
-_FACTORIZED_CELL_BYTES = 128
-"""While a categorical column is decoded: its text, a hash table, and several arrays of indices."""
 _TEXT_CELL_BYTES = 4
 _PROBED_FILE_BYTES = 2**20
 _MAX_PARTIAL_PAGE_COUNT = 16
@@ -100,13 +93,7 @@ _MAX_UNRESERVED_FOOTER_BYTES, _UNRESERVED_FOOTER_SHARE = 16 * 2**20, 1 / 64
 """A parsed footer below either fits in the overhead or in the limit's reserve."""
 _MEASURED_REMOTE_FILE_BYTES = _PARSER_BYTES // 8
 """Measuring a smaller one would multiply its requests. Unless it compresses over 8 times, the overhead covers it."""
-_EXACT_TYPES = {pa.float32(), pa.bool_(), pa.int8(), pa.uint8(), pa.int16(), pa.uint16()}
-_FLAT_TYPES = {*_EXACT_TYPES, pa.float64(), pa.int32(), pa.int64()}
-_MAX_PLAN_COUNT = 256
-"""For one schema: those of every concurrent retrain."""
 _SIZE_FIELDS = "row_byte_count", "buffer_row_byte_count", "list_names"
-_PLAN_LOCK = threading.Lock()
-"""Loads start together, and each would otherwise miss the cache of `plan_columns`."""
 
 
 class Verification(Protocol):
@@ -468,7 +455,7 @@ class SplitReader:
         with translate_read_errors(f"file {file.path}"):
             return open_table(file, self.settings, max_span_bytes=max_span_bytes)
 
-    def plan_file(self, file_index: int, schema: "Schema") -> FilePlan:
+    def plan_file(self, file_index: int, schema: Schema) -> FilePlan:
         plan = plan_columns(schema, self.settings, self.feature_names, self.encoding)
         corrections = _select_corrections(schema, self.source.corrections)
         names = [*get_role_columns(self.settings), *list_filter_columns(self.settings.row_filter), *plan.input_names]
@@ -590,19 +577,6 @@ def _fetch_schema(file: DataFile) -> DataFile:
         return prefetch_footer(file) if has_footer else file.buffer_ends()
 
 
-class Schema:
-    """`key` is equal for files with the same columns. Caches keep only that, because `table` holds its footer."""
-
-    def __init__(self, table: TableFile) -> None:
-        self.table = table
-        self.key = (
-            table.schema.serialize().to_pybytes(),
-            table.is_text,
-            tuple(table.vector_types),
-            *table.sparse_lengths.items(),
-        )
-
-
 def _select_corrections(schema: Schema, corrections: tuple[Correction, ...]) -> tuple[Correction, ...]:
     if not (results := _get_correction_cache(schema.key, corrections)):
         results.append(select_readable_corrections(schema.table, corrections))
@@ -612,107 +586,3 @@ def _select_corrections(schema: Schema, corrections: tuple[Correction, ...]) -> 
 @lru_cache(maxsize=8)
 def _get_correction_cache(_schema_key: Hashable, _corrections: tuple[Correction, ...]) -> list[tuple[Correction, ...]]:
     return []
-
-
-def plan_columns(
-    schema: Schema, settings: DataSettings, feature_names: tuple[str, ...], encoding: Encoding | None
-) -> ColumnPlan:
-    with _PLAN_LOCK:
-        plans, key = _get_plan_cache(schema.key), (settings, feature_names, encoding)
-        if (plan := plans.get(key)) is None:
-            if len(plans) >= _MAX_PLAN_COUNT:
-                del plans[next(iter(plans))]
-            plan = plans[key] = _plan_columns(schema, *key)
-        return plan
-
-
-@lru_cache(maxsize=8)
-def _get_plan_cache(_schema_key: Hashable) -> dict[object, ColumnPlan]:
-    return {}
-
-
-def _plan_columns(
-    schema: Schema, settings: DataSettings, feature_names: tuple[str, ...], encoding: Encoding | None
-) -> ColumnPlan:
-    """Raise `InputError` if a needed column is invalid. The result is shared by a snapshot's files."""
-    table = schema.table
-    check_filter_columns(table, settings.row_filter)
-    types = dict(zip(table.schema.names, table.schema.types, strict=True))
-    requested = {name: index for index, name in enumerate(feature_names)}
-    features = group_feature_names(feature_names, encoding)
-    inputs = match_columns(table, features)
-    indexes = {feature: requested[feature] for name in inputs.values() for feature in features[name]}
-    categorical_names = set(encoding.list_categorical_names() if encoding else ())
-    check_columns(
-        table,
-        [*get_role_columns(settings), *(name for name in inputs if inputs[name] not in categorical_names)],
-        [name for name in inputs if inputs[name] in categorical_names],
-    )
-    absent_indexes = sorted(set(range(len(feature_names))) - set(indexes.values()))
-    id_fields = encoding.id_fields or () if encoding else ()
-    id_columns = list_id_columns(id_fields)
-    id_inputs = match_columns(table, [column.name for column in id_columns])
-    id_names = frozenset(
-        column.name for column in id_columns if table.resolve_name(column.name) in {*id_inputs, *table.vector_types}
-    )
-    check_id_columns(table, (column for column in id_columns if column.name in id_names))
-    segment_names = dict.fromkeys(settings.segments or (), False)
-    try:
-        for name in match_columns(table, segment_names).values():
-            check_columns(table, [], [name])
-            segment_names[name] = True
-        check_columns(table, [], list(segment_names))
-        check_id_columns(table, () if settings.missing else id_columns)
-        file_settings, _ = narrow_settings(table, settings)
-        dense_names, own_fields = divide_columns(select_features(table, file_settings), file_settings)
-        extra_names = [*dense_names, *(field.name for field in own_fields if len(field.columns) == 1)]
-        extra_names = [name for name in extra_names if name not in inputs and name not in id_inputs]
-        mismatch = None
-        if (absent_indexes and not settings.missing) or extra_names:
-            remedy = "name them in --features" if settings.missing else "add --missing indicator"
-            mismatch = (
-                "its columns differ from those of the snapshot's other files: "
-                f"missing {format_names([name for name in features if features[name][0] not in indexes])}, "
-                f"extra {format_names(extra_names)}; if only some files have these columns, --exclude them or {remedy}"
-            )
-    except InputError as error:
-        mismatch = str(error)
-    flat_names = {
-        inputs[name]: name for name in inputs if types[name] in _FLAT_TYPES and inputs[name] not in categorical_names
-    }
-    wide_names = {inputs[name] for name in inputs if types[name] not in _EXACT_TYPES}
-    # Rounding errors are copied when the chunk is complete, and decoded vectors and categories are kept until then.
-    buffer_row_byte_count = (12 if table.vector_types else 4) * len(wide_names) + 8 * len(categorical_names)
-    buffer_row_byte_count += _FACTORIZED_CELL_BYTES * bool(categorical_names or segment_names or id_names)
-    buffer_row_byte_count += 16 * sum(len(field.columns) > 1 for field in id_fields)
-    field_names = [
-        table.resolve_name(item.name) for field in id_fields for item in field.columns if item.name in id_names
-    ]
-    encoded_features = encoding.list_features() if encoding else []
-    own_id_columns = (column for column in id_columns if column.name in id_names and column.name not in features)
-    uncovered_id_columns = find_uncovered_id_columns(table, own_id_columns)
-    return ColumnPlan(
-        feature_names=feature_names,
-        input_names=[*inputs | match_columns(table, list(filter(segment_names.get, segment_names))), *field_names],
-        segment_names=segment_names,
-        indexes=indexes,
-        absent_indexes=absent_indexes,
-        flat_names=list(map(flat_names.get, feature_names)),
-        item_sizes=np.array([8 if name in wide_names else 4 for name in feature_names]),
-        row_byte_count=count_row_bytes(len(feature_names) + len(wide_names) + len(id_fields)) + len(segment_names),
-        buffer_row_byte_count=buffer_row_byte_count,
-        mismatch=mismatch,
-        absent_values={
-            feature.name: 1.0 if feature.kind is FeatureKind.MISSING else feature.column.origin or 0.0
-            for feature in encoded_features
-        },
-        allows_missing=settings.missing is not None,
-        id_names=id_names,
-        uncovered_id_columns=uncovered_id_columns,
-        flat_id_names={
-            name: stored_name
-            for name in id_names - {column.name for column in uncovered_id_columns}
-            if is_flat_id_type(types.get(stored_name := table.resolve_name(name)))
-        },
-        list_names=tuple(name for name in field_names if name not in types or pa.types.is_nested(types[name])),
-    )
