@@ -34,7 +34,14 @@ from tests.upgrade.stored_clusters import (
 )
 
 MODEL_PATH = Path(__file__).parent / "release_0_1/model.json"
-FORMAT_VERSIONS = {"release_0_1": 1, "release_0_2": 2, "release_0_3": 3, "release_0_4": 4, "release_0_5": 5}
+FORMAT_VERSIONS = {
+    "release_0_1": 1,
+    "release_0_2": 2,
+    "release_0_3": 3,
+    "release_0_4": 4,
+    "release_0_5": 5,
+    "release_0_5_1": 5,
+}
 RELEASES = list(FORMAT_VERSIONS)
 RETRAIN_KEYS = ("snapshot", "state", "reason", "round_count", "rounds", "version", "gate", "submitted_at")
 
@@ -142,7 +149,7 @@ def test_retrain_ids_and_paused_schedule_continue(release, extract_fixture, stor
     data_directory, (replica_count, directory) = extract_fixture("data"), stored_cluster
     assert (data_directory / "hour-6/shard-0.parquet").stat().st_size > 4 * 2**20
     manifest = json.loads((data_directory / "hour-6/_manifest.json").read_text())
-    assert manifest["format_version"] == {"release_0_3": 2, "release_0_4": 3, "release_0_5": 4}[release]
+    assert manifest["format_version"] == {"release_0_3": 2, "release_0_4": 3}.get(release, 4)
     statuses = read_responses(directory)["/v1/retrains"]["retrains"]
     ids = {(status["model"], status["snapshot"]): status["id"] for status in statuses if status["state"] != "candidate"}
     cluster = start_cluster(

@@ -46,10 +46,15 @@ def write_deployment(directory):
     run_checked("credential", "pool", *config, "--name", "pool", "--site", "eu")
 
 
-if __name__ == "__main__":
+def write_release(release, replica_ports):
+    output_directory = Path(__file__).parent / release
     with tempfile.TemporaryDirectory() as temporary_directory:
-        root, output_directory = Path(temporary_directory), Path(__file__).parent / "release_0_5"
+        root = Path(temporary_directory)
         write_data(root / "data", extend_columns)
-        write_fixtures(root, output_directory, (9700, 9702, 9704), OPTIONS, write_other_models)
+        write_fixtures(root, output_directory, replica_ports, OPTIONS, write_other_models)
         write_deployment(root / "deployment")
         write_archives(root, ("deployment",), output_directory)
+
+
+if __name__ == "__main__":
+    write_release("release_0_5", (9700, 9702, 9704))
