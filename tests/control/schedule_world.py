@@ -26,14 +26,20 @@ class ScheduleWorld(World):
 
     def __init__(self, pattern="hour-%H", **settings):
         super().__init__(hours=())
-        self.is_clock_confirmed = False
-        """Whether a majority of the replicas agrees with `now`."""
         self.configure_schedule(pattern, **settings)
 
     def _check_publication(self, *_):
         """The invariants of `World` read each name as a counter."""
 
     _raise_watermark = _check_publication
+
+    def write_files(self, name, time=None):
+        """The manifest states `time`, by default that of the name's last request."""
+        retrains = [item for item in self.state.retrains.values() if item.request.snapshot.name == name]
+        if time is None and retrains:
+            requested_time = max(retrains, key=lambda item: item.request_revision).request.snapshot.time
+            time = requested_time and requested_time.value
+        return super().write_files(name, time)
 
     def configure_schedule(self, pattern, lag_hours=0, **fields):
         fields |= {"snapshot_pattern": pattern, "snapshot_lag_seconds": 3600 * lag_hours}
@@ -45,9 +51,8 @@ class ScheduleWorld(World):
         self.now = compute_unix_time(hour) + delay_seconds
         request = find_due_retrain(self.state, CONFIG, DEFAULT_MODEL, None, self.now).request
         if writes_files:
-            self.write_files(request.snapshot.name)
+            self.write_files(request.snapshot.name, request.snapshot.time.value)
         listed = DueListing(request.compute_id(), self.list_files(request.snapshot.name), started_at=self.now)
-        listed = listed._replace(confirmed_time=self.now if self.is_clock_confirmed else None)
         self.now += listing_seconds
         self.apply(due_listings={DEFAULT_MODEL: listed})
         return listed.retrain_id
@@ -66,7 +71,7 @@ class ScheduleWorld(World):
             snapshot=snapshot, settings=CONFIG.get_training(DEFAULT_MODEL), pattern=pattern, publish=publish
         )
         if writes_files:
-            self.write_files(name)
+            self.write_files(name, snapshot.time and snapshot.time.value)
         options = {"revision": self.state.revision} | options
         self.apply(commands.SubmitRetrain(request, self.list_files(name), **options))
         return request.compute_id()

@@ -207,7 +207,7 @@ SCENARIOS = {
         ExpiringWorld,
     ),
     "expired cancellations": Scenario(
-        [call("write_files", "hour-01"), call("set_schedule", True, "hour-%H"), call("submit", "hour-1"), FAIL],
+        [call("write_files", "hour-01", 3600), call("set_schedule", True, "hour-%H"), call("submit", "hour-1"), FAIL],
         [
             *(call("run_schedule", advances) for advances in (True, False)),
             *(call("submit", "hour-01", **DUE_SNAPSHOT, has_revision=has_revision) for has_revision in (True, False)),

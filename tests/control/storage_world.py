@@ -30,13 +30,14 @@ class StorageWorld(World):
     def list_files(self, name):
         return self.listings.get(name) or self.set_files(name)
 
-    def set_files(self, name, key="original", window=None, change_time=0, skipped_hours=()):
+    def set_files(self, name, key="original", window=None, change_time=0, skipped_hours=(), stated_time=None):
         """`window` has the key of each older snapshot, by its hour."""
         window_keys = {f"hour-{hour}": item for hour, item in (window or {0: "original"}).items()}
         files = FileSet(
             snapshot_key=f"{name}/{key}",
             digest=repr((name, key, window_keys, change_time, skipped_hours)),
             window_keys=window_keys,
+            stated_time=stated_time,
             skipped_snapshots={f"hour-{hour}": "unusable" for hour in skipped_hours},
         )
         self.listings = self.listings | {name: files}

@@ -2,7 +2,6 @@
 
 import pytest
 
-from detnewton.control.state import FileSet
 from detnewton.formats.reports import RetrainState
 from tests.control.world import World
 
@@ -10,7 +9,7 @@ from tests.control.world import World
 def publish_constant_name_twice():
     world = World()
     for time in 1000, 2000:
-        world.write_files("latest")
+        world.write_files("latest", time)
         world.submit("latest", time=time)
         world.finish()
     return world
@@ -28,28 +27,19 @@ def test_later_time_does_not_republish_reverted_files():
     world = publish_constant_name_twice()
     assert world.republish(0)
     retrain_id = world.submit("latest", time=3000)
-    assert not world.finish() and "still has the files" in world.get_attempt(retrain_id).reason
-    world.write_files("latest")
+    assert not world.finish() and "states the time 2000" in world.get_attempt(retrain_id).reason
+    world.write_files("latest", 3000)
     assert world.finish()
 
 
 def test_running_attempt_waits_once_the_earlier_files_return():
     world = publish_constant_name_twice()
     earlier_versions = world.file_versions
-    world.write_files("latest")
+    world.write_files("latest", 3000)
     retrain_id = world.submit("latest", time=3000)
-    world.file_versions = earlier_versions
+    world.file_versions, world.stated_times = earlier_versions, {"latest": 2000}
     world.list_unfinished()
-    assert not world.state.list_running() and "still has the files" in world.get_attempt(retrain_id).reason
-
-
-def test_recurring_name_is_trained_again_if_the_leader_cannot_list_its_files():
-    world = World()
-    world.list_files = lambda name: FileSet(
-        snapshot_key="configured shards", digest="configured shards", is_unidentified=True
-    )
-    for time in 1000, 2000:
-        assert world.submit("latest", time=time) and world.finish()
+    assert not world.state.list_running() and "states the time 2000" in world.get_attempt(retrain_id).reason
 
 
 HOURS, WRONG_TIME = [f"2027-03-01T0{hour}" for hour in (5, 6, 7)], 2_119_500_000
@@ -61,7 +51,7 @@ def test_wrong_time_of_a_failed_request_is_not_applied_to_the_next_one(is_cancel
     world = World(hours=())
     for name in HOURS[:published_count]:
         assert world.write_files(name) and world.submit(name) and world.finish()
-    assert world.write_files(HOURS[1]) and world.submit(HOURS[1], time=WRONG_TIME)
+    assert world.write_files(HOURS[1]) and world.submit(HOURS[1], time=WRONG_TIME, allows_older=True)
     assert world.cancel() if is_cancelled else world.finish(RetrainState.FAILED)
     for name in HOURS[1:]:
         assert world.write_files(name) and world.submit(name) and world.finish()

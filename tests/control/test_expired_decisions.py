@@ -11,7 +11,7 @@ from tests.control.world import World
 @pytest.mark.parametrize("is_scheduled", [True, False])
 def test_expired_cancellation_holds_until_a_later_request(is_scheduled):
     world = ExpiringWorld()
-    assert world.write_files("hour-01") and world.set_schedule(True, "hour-%H")
+    assert world.write_files("hour-01", 3600) and world.set_schedule(True, "hour-%H")
     assert world.run_schedule() if is_scheduled else world.submit("hour-01", **DUE_SNAPSHOT)
     assert world.cancel() and world.expire_retrains()
     world.fail_over()
@@ -25,11 +25,11 @@ def test_revert_to_an_expired_retrain_without_a_stored_time_keeps_the_due_retrai
     """`World` describes its versions as release 0.5.0 stored them."""
     world = ExpiringWorld()
     for time in (3600, 7200, 10_800):
-        assert world.write_files("latest") and world.submit("latest", time=time) and world.finish()
+        assert world.write_files("latest", time) and world.submit("latest", time=time) and world.finish()
     assert world.trained[0].retrain_id not in world.state.retrains
     assert (due_id := world.submit("latest", time=14_400)) and world.republish(0)
     assert world.get_attempt(due_id).state is RetrainState.PENDING
-    assert world.write_files("latest") and world.finish()
+    assert world.write_files("latest", 14_400) and world.finish()
     assert world.state.get_model("default").publication.retrain_id == due_id
 
 

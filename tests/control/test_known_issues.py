@@ -1,17 +1,11 @@
 """Open bugs of the control plane: retrains that make no progress, wrong clocks and sampling rates."""
 
-from contextlib import suppress
-
 import pytest
-from msgspec.structs import replace
 
 from detnewton.control import commands
-from detnewton.control.errors import ApiError
-from detnewton.control.schedule import find_due_retrain
 from detnewton.control.snapshots import find_rate_conflicts, select_backtest_rate
 from detnewton.errors import InputError
 from testing.known_issues import check_expectation, expect_known_issue
-from tests.control.schedule_world import ScheduleWorld, compute_unix_time
 from tests.control.world import ROUND, World
 
 
@@ -27,19 +21,6 @@ def test_revert_keeps_the_rounds_of_a_running_retrain():
     attempt = world.get_attempt(retrain_id)
     assert attempt.state == "running"
     check_expectation(len(attempt.rounds) == 1, attempt.reason)
-
-
-@expect_known_issue("the state equals that after one clock was ahead")
-def test_majority_whose_clocks_are_behind_publishes_no_skipped_hour():
-    world = ScheduleWorld()
-    for hour in [*range(32), 33, 34]:
-        world.publish_due_time(hour)
-    model = world.state.get_model("default")
-    model = replace(model, schedule=replace(model.schedule, fired_due_times=()))
-    world.state, world.is_clock_confirmed = replace(world.state, models={"default": model}), True
-    with suppress(ApiError):
-        world.publish_due_time(32)
-    check_expectation(world.get_served_snapshot() == "hour-10", world.get_served_snapshot())
 
 
 @expect_known_issue("a window takes another model's rate for that of the files, whatever its where")
@@ -77,15 +58,3 @@ def test_schedule_continues_below_a_withdrawn_name():
     world.run_schedule(advances=True)
     names = [retrain.request.snapshot.name for retrain in world.state.list_unfinished()]
     check_expectation(names == ["hour-2"], names)
-
-
-@expect_known_issue("the due time stays recorded as fired")
-def test_due_time_of_a_recurring_name_fires_again_after_its_early_retrain_was_superseded():
-    world = ScheduleWorld()
-    world.is_clock_confirmed = True
-    world.publish_due_time(1)
-    early_id = world.fire_due_time(4, writes_files=False)
-    assert [world.publish_due_time(hour) for hour in (2, 3)] == ["hour-02", "hour-03"]
-    world.now = compute_unix_time(4)
-    due = find_due_retrain(world.state, world.config, "default", None, world.now)
-    check_expectation(due or not world.is_finished(early_id), world.get_attempt(early_id).reason)

@@ -275,5 +275,6 @@ def test_yielded_retrain_does_not_undo_a_later_request(world, name, is_supersede
 def test_scheduled_snapshot_supersedes_a_late_one_whose_name_is_higher_after_a_wraparound(world):
     world.remove_marker("hour-23")
     late_id = world.fire_schedule("hour-23", pattern="hour-%H", time=23 * 3600)
+    world.set_files("hour-00", stated_time=24 * 3600)
     newer_id = world.fire_schedule("hour-00", pattern="hour-%H", time=24 * 3600)
     assert world.get_attempt(late_id).reason == f"superseded by retrain {newer_id} of snapshot 'hour-00'"

@@ -6,9 +6,7 @@ from msgspec.structs import replace
 from detnewton.control import commands
 from detnewton.control.errors import ApiError
 from detnewton.control.planning import YIELD_SECONDS, Activity, list_partial_retrains
-from detnewton.control.state import FileSet
 from detnewton.formats.reports import RetrainState
-from testing.known_issues import check_expectation, expect_known_issue
 from tests.control.schedule_world import ScheduleWorld, compute_unix_time, format_hour
 
 
@@ -90,7 +88,7 @@ def test_schedule_waits_while_a_name_has_the_files_of_its_previous_time():
     world = publish_scheduled_hour(5)
     for hour in (29, 53):
         retrain_id = world.fire_due_time(hour, writes_files=False)
-        assert "still has the files of an earlier due time" in world.get_attempt(retrain_id).reason
+        assert f"states the time {compute_unix_time(5)}, but" in world.get_attempt(retrain_id).reason
         assert len(world.state.list_unfinished()) == 1 and not world.state.list_running()
     world.write_files("hour-05")
     assert world.finish() and world.get_attempt(retrain_id).state == "published"
@@ -173,37 +171,20 @@ def test_waiting_retrain_of_a_leader_whose_clock_was_ahead_never_publishes():
     assert world.get_attempt(future_id).interruption == "superseded"
 
 
-NO_PEER_CLOCK = pytest.mark.xfail(
-    strict=True,
-    raises=ApiError,
-    reason="without a peer or a worker, a clock that was ahead equals one that is now behind",
-)
-for_each_clock = pytest.mark.parametrize("is_clock_confirmed", [True, pytest.param(False, marks=NO_PEER_CLOCK)])
-
-
-@for_each_clock
-def test_schedule_continues_after_a_publication_by_a_leader_whose_clock_was_ahead(is_clock_confirmed):
-    world = publish_scheduled_hour(365 * 24 + 3)
-    world.is_clock_confirmed = is_clock_confirmed
-    assert [world.publish_due_time(hour) for hour in (4, 5)] == ["hour-04", "hour-05"]
-
-
-@pytest.mark.parametrize("state", ["running", "published", "reverted"])
 @pytest.mark.parametrize("offset_hours", [5, 24, 1000])
 @pytest.mark.parametrize("pattern", ["hour-%H", "latest"])
-def test_schedule_publishes_only_new_files_after_a_clock_that_was_ahead(pattern, offset_hours, state):
+def test_clock_that_is_ahead_publishes_nothing_and_stops_no_later_due_time(pattern, offset_hours):
     world = ScheduleWorld(pattern)
     for hour in range(24):
         world.publish_due_time(hour)
-    world.fire_due_time(24 + offset_hours)
-    if state != "running":
-        assert world.finish() and (state == "published" or world.republish(-1))
-    world.is_clock_confirmed = pattern != "latest" and state != "running"
+    world.fire_due_time(26 + offset_hours, writes_files=False)
+    assert not world.finish()
     retrain_id = world.fire_due_time(25, writes_files=False)
-    assert not world.finish() and "still has the files" in world.get_attempt(retrain_id).reason
+    assert not world.finish() and "states the time" in world.get_attempt(retrain_id).reason
     world.write_files(world.state.retrains[retrain_id].request.snapshot.name)
     assert world.finish() and world.get_attempt(retrain_id).state == "published"
     assert world.fire_due_time(26) and world.finish()
+    assert world.fire_due_time(26 + offset_hours) and world.finish()
 
 
 @pytest.mark.parametrize("published_hours", [[10], [8, 10]])
@@ -228,19 +209,10 @@ def test_leader_whose_clock_is_behind_does_not_publish_an_hour_that_was_skipped(
         world.fire_due_time(hour)
 
 
-@for_each_clock
-def test_schedule_continues_after_a_clock_that_was_a_few_hours_ahead(is_clock_confirmed):
-    world = ScheduleWorld()
-    assert [world.publish_due_time(hour) for hour in (1, 8)] == ["hour-01", "hour-08"]
-    world.is_clock_confirmed = is_clock_confirmed
-    assert [world.publish_due_time(hour) for hour in range(3, 10)] == [f"hour-0{hour}" for hour in range(3, 10)]
-
-
-def test_schedule_without_a_confirmed_clock_continues_when_the_name_in_service_is_due():
-    world = publish_scheduled_hour(365 * 24 + 3)
-    with pytest.raises(ApiError, match="--allow-older"):
-        world.fire_due_time(26)
-    assert [world.publish_due_time(hour) for hour in (27, 28)] == ["hour-03", "hour-04"]
+def test_due_time_fires_again_after_its_early_retrain_was_superseded():
+    world = publish_scheduled_hour(1)
+    world.fire_due_time(4, writes_files=False)
+    assert [world.publish_due_time(hour) for hour in (2, 3, 4)] == ["hour-02", "hour-03", "hour-04"]
 
 
 def forget_due_times(model):
@@ -378,11 +350,11 @@ def test_retrain_in_service_stays_published_if_its_follow_up_meets_the_next_time
     published = world.get_attempt(retrain_id)
     world.request_name("latest", 6, pattern="latest", writes_files=False)
     assert world.return_data()
-    world.file_versions = {"latest": 1}  # Only some files are new, so the next time still waits.
+    world.file_versions, world.stated_times = {"latest": 1}, {}  # The next time's manifest is yet to be written.
     world.apply(listings={(retrain_id, world.get_attempt(retrain_id).number): world.list_files("latest")})
     assert published.state == "published" and world.get_attempt(retrain_id) == published
     assert list_partial_retrains(world.state, world.config, world.now) == []
-    world.request_name("latest", 5, pattern="latest", writes_files=False)
+    world.request_name("latest", 5, pattern="latest")
     assert world.finish(coverage=0.95)
     assert [item.id for item in list_partial_retrains(world.state, world.config, world.now)] == [retrain_id]
 
@@ -411,39 +383,9 @@ def test_follow_up_leaves_the_files_of_a_later_time_that_has_ended(ending, allow
     assert world.get_attempt(retrain_id) == published and not world.return_data()
     model = world.state.get_model("default")
     assert (model.last_retrain_id, model.last_outcome) == (later_id, "rejected" if ending == "rejected" else "failed")
-    world.request_name("latest", 5, pattern="latest", writes_files=False)  # That declares them a correction.
+    world.request_name("latest", 5, pattern="latest")  # The manifest now declares them a correction.
     assert world.finish() and world.get_attempt(retrain_id).state == "published"
     assert world.get_attempt(retrain_id).files.snapshot_key == world.list_files("latest").snapshot_key
-
-
-@pytest.mark.parametrize("has_later_time", [False, True])
-def test_follow_up_without_a_root_leaves_the_files_of_a_cancelled_time(monkeypatch, has_later_time):
-    """The leader's listing is the same whatever the workers' disks hold."""
-    world = ScheduleWorld("latest")
-    monkeypatch.setattr(world, "list_files", lambda _: FileSet(snapshot_key="key", digest="key", is_unidentified=True))
-    retrain_id = world.request_name("latest", 5, pattern="latest")
-    assert world.finish(coverage=0.95)
-    if has_later_time:
-        world.cancel_retrain(world.request_name("latest", 6, pattern="latest"))
-    world.return_data()
-    assert world.finish() != has_later_time
-    assert world.get_attempt(retrain_id).state == "published"
-
-
-@pytest.mark.parametrize(
-    "has_later_time", [False, pytest.param(True, marks=expect_known_issue("the key omits the workers' files"))]
-)
-def test_running_follow_up_without_a_root_ends_at_its_next_listing_after_a_later_time(monkeypatch, has_later_time):
-    world, files = ScheduleWorld("latest"), FileSet(snapshot_key="key", digest="key", is_unidentified=True)
-    monkeypatch.setattr(world, "list_files", lambda _: files)
-    retrain_id = world.request_name("latest", 5, pattern="latest")
-    assert world.finish(coverage=0.95) and world.return_data()
-    if has_later_time:
-        monkeypatch.setattr(world, "list_files", lambda _: "it has no marker")
-        world.cancel_retrain(world.request_name("latest", 6, pattern="latest"))
-    assert world.state.list_unfinished()
-    world.apply(listings={(retrain_id, world.get_attempt(retrain_id).number): files})
-    check_expectation(world.finish() != has_later_time, world.get_attempt(retrain_id))
 
 
 @pytest.mark.parametrize("later_request", ["none", "candidate", "other_name", "cancelled"])
@@ -454,7 +396,7 @@ def test_follow_up_takes_its_own_files_or_their_correction(later_request):
     else:
         world.write_files("latest")
     if later_request == "candidate":
-        world.request_name("latest", 6, pattern="latest", writes_files=False, publish=False)
+        world.request_name("latest", 5, pattern="latest", writes_files=False, publish=False)
         assert world.finish()
     if later_request == "other_name":
         world.cancel_retrain(world.request_name("other", 6, pattern="other"))

@@ -18,6 +18,8 @@ SAMPLING_CONDITION = "label = 1 OR bucket = 0"
 
 
 def submit_rate(world, model, hour, rate, **fields):
+    if "time" in fields:
+        world.stated_times = world.stated_times | {f"hour-{hour}": fields["time"]}
     retrain_id = world.submit(f"hour-{hour}", model=model, negative_sampling_rate=rate, **fields)
     assert retrain_id, world.refusal
     return retrain_id

@@ -69,11 +69,11 @@ def test_no_follow_up_replaces_a_partial_model_by_one_without_the_site(is_runnin
 
 def test_a_suspension_does_not_make_the_old_files_of_a_recurring_name_look_new():
     world = SiteWorld()
-    world.write_files("latest")
+    world.write_files("latest", 3600)
     assert world.submit("latest", time=3600) and world.finish()
     assert world.set_suspension(True) and (retrain_id := world.submit("latest", time=5400))
-    assert "still has the files" in world.get_attempt(retrain_id).reason
-    assert world.write_files("latest") and world.finish()
+    assert "states the time 3600" in world.get_attempt(retrain_id).reason
+    assert world.write_files("latest", 5400) and world.finish()
 
 
 @pytest.mark.parametrize("coverage", [1.0, 0.95])
@@ -115,7 +115,7 @@ def test_snapshot_without_the_site_is_corrected_and_a_candidate_is_promoted_duri
 def test_upgrade_records_the_sites_of_the_model_in_service():
     world = SiteWorld()
     for time in (3600, 7200):
-        assert world.write_files("latest") and world.submit("latest", time=time) and world.finish()
+        assert world.write_files("latest", time) and world.submit("latest", time=time) and world.finish()
     assert world.republish(0)
     model = world.state.get_model("default")
     records = {name: replace(item, published_sites=(), published_time=None) for name, item in model.snapshots.items()}

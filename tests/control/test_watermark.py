@@ -70,13 +70,14 @@ def test_rejected_snapshot_is_repeated_after_a_revert_only_above_the_watermark(h
 def test_new_files_of_a_published_name_need_a_newer_logical_time_or_allow_older():
     world = StorageWorld()
     for time in (1, 2):
-        world.set_files("latest", key=time)
+        world.set_files("latest", key=time, stated_time=time)
         world.run_retrain("latest", time=time)
     assert world.republish(0)
     world.set_files("latest", key=3)
     assert not world.submit("latest", has_revision=False) and "--allow-older" in world.refusal
     assert not world.submit("latest", allows_older=True, has_revision=False) and "?revision=" in world.refusal
     world.copy().run_retrain("latest", allows_older=True)
+    world.set_files("latest", key=3, stated_time=3)
     assert world.run_retrain("latest", time=3, has_revision=False) == world.get_reported_outcome()[0]
 
 

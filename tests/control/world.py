@@ -72,6 +72,8 @@ class World:
         self.state, self.now, self.step, self.version = ClusterState(cluster_id="first"), 6000.0, 0, 0
         self.max_running_count = max_running_count
         self.file_versions = {f"hour-{hour}": 0 for hour in hours}
+        self.stated_times = {}
+        """By snapshot name: the time in its manifest."""
         self.network = ()
         self.accepted = ()
         """Each accepted write, with the step of its delivery."""
@@ -92,7 +94,7 @@ class World:
         if name not in self.file_versions:
             return "it has no marker"
         key = f"{name}/{self.file_versions[name]}"
-        return FileSet(snapshot_key=key, digest=key, file_count=1)
+        return FileSet(snapshot_key=key, digest=key, file_count=1, stated_time=self.stated_times.get(name))
 
     def build_request(self, name, model=DEFAULT_MODEL, publish=True, pattern=None, time=None, **settings):
         snapshot, pattern = resolve_snapshot(self.state.get_model(model), name, (), pattern, time)
@@ -215,8 +217,9 @@ class World:
     def set_pause(self, is_paused, **options):
         return self.send(commands.SetSchedulePause(DEFAULT_MODEL, is_paused), **options)
 
-    def write_files(self, name):
-        """Complete or rewrite the snapshot, and let the leader list it for each unfinished retrain."""
+    def write_files(self, name, time=None):
+        """Complete or rewrite the snapshot with a manifest of `time`, and list it for each unfinished retrain."""
+        self.stated_times = self.stated_times | {name: time}
         self.file_versions = self.file_versions | {name: self.file_versions.get(name, -1) + 1}
         self.list_unfinished()
         return True
@@ -319,6 +322,7 @@ class World:
         if self.backup is None:
             return False
         kept = {name: getattr(self, name) for name in ("network", "step", "version", "file_versions", "backup")}
+        kept["stated_times"] = self.stated_times
         self.__dict__ = self.backup.__dict__ | kept | {"now": self.now + 1}
         self.version += 1
         published = {self.version: self.served[-1].source} if self.served else {}

@@ -10,9 +10,10 @@ from detnewton.config.coordinator import ScheduleSettings
 from detnewton.control import commands
 from detnewton.control.documents import StateDecoder, encode_changes
 from detnewton.control.errors import LowerCoverageError
+from detnewton.control.order import parse_snapshot
 from detnewton.control.planning import Observations, apply_plan
 from detnewton.control.registrations import build_context, find_registrations
-from detnewton.control.state import ClusterState, FileSet, LogicalTime, SnapshotId, TrainingRequest
+from detnewton.control.state import ClusterState, FileSet, TrainingRequest
 from detnewton.control.transitions import apply_command
 from detnewton.formats.settings import TrainingSettings
 from detnewton.formats.splits import FileEntry, SplitSize
@@ -24,8 +25,6 @@ from tests.training.simulation import Faults, Rows, Simulation, build_dataset, c
 SHARDS = [f"shard-{index:02}" for index in range(14)]
 STANDBY_SHARDS = SHARDS[:4]
 FILE_ROW_COUNT, MAX_SHARD_ROW_COUNT = 100, 220
-NAME = "current"
-"""It recurs with each logical time."""
 LISTING_SECONDS = 5
 _CONFIG = replace(CONFIG, schedule=ScheduleSettings(enabled=True))
 _FILES = FileSet(snapshot_key="names", digest="names", is_unidentified=True)
@@ -37,14 +36,12 @@ class Writer(Faults):
     def __init__(self, seed):
         self.final_files, self.disks = {}, defaultdict(dict)
         self.unmarked_workers, self.dead_workers = set(), set()
-        self.markers = {}
         self.rows_by_key = {}
         """By version and by fingerprint."""
         self.round_events, self.timed_events = defaultdict(list), []
         """By the count of closed rounds, and as (time, action). Both refer to the next retrain."""
         self.is_failover_due = False
         self._generator, self._versions = np.random.default_rng(seed), itertools.count()
-        self._marker_numbers = itertools.count()
 
     def create_files(self, shard, row_count=FILE_ROW_COUNT, indices=(0, 1)):
         for index in indices:
@@ -52,12 +49,10 @@ class Writer(Faults):
             labels = self._generator.random(row_count) < 1 / (1 + np.exp(-features @ [1.0, -0.5]))
             self.final_files[f"{shard}/{index}"] = Rows(features, labels.astype(np.float32))
 
-    def deliver_files(self, shard, has_standby=True, writes_marker=True):
+    def deliver_files(self, shard, has_standby=True):
         """Give the shard's disks exactly the final files, and the marker. A file that is in place keeps its version."""
         for worker in [shard, f"{shard}-standby"][: 1 + has_standby]:
             self.unmarked_workers.discard(worker)
-            if writes_marker:
-                self.markers[worker] = f"marker-{next(self._marker_numbers)}", 0
             for path, rows in self.final_files.items():
                 old = self.disks[worker].get(path)
                 if path.startswith(shard) and not (old and self.rows_by_key[old.version] is rows):
@@ -72,9 +67,6 @@ class Writer(Faults):
 
     def is_alive(self, worker, now):
         return worker not in self.dead_workers
-
-    def identify_marker(self, worker):
-        return self.markers.get(worker, ("", 0))
 
     def finds_marker(self, worker):
         return worker not in self.unmarked_workers
@@ -100,7 +92,9 @@ class DiskCluster(Simulation):
         return self.state.retrains[self.request.compute_id()]
 
     def fire_schedule(self, hour):
-        self.request = TrainingRequest(snapshot=SnapshotId(NAME, LogicalTime("", hour)), settings=TrainingSettings())
+        self.request = TrainingRequest(
+            snapshot=parse_snapshot("hour-%N", f"hour-{hour}"), settings=TrainingSettings(), pattern="hour-%N"
+        )
         self.execute_command(commands.FireSchedule(self.request, _FILES, float(hour)))
 
     def submit_retrain(self):
@@ -133,14 +127,14 @@ class DiskCluster(Simulation):
         return self.writer.rows_by_key[file.fingerprint or file.version]
 
     def _name_snapshot(self, files):
-        return NAME
+        return self.request.snapshot.name
 
     def _is_finished(self):
         return self.retrain.is_finished
 
     def _load_registrations(self):
         snapshots, self._listed_revision = [self.request.snapshot], self.retrain.request_revision
-        return find_registrations(self.state, snapshots), build_context(self.state, self.retrain, snapshots, False, 0.0)
+        return find_registrations(self.state, snapshots), build_context(self.retrain, False)
 
     def _process_due_events(self):
         self.writer.run_timed_events(self.now)

@@ -186,12 +186,9 @@ class SimulatedWorker:
         for age, digests in enumerate(assignment.change_digests):
             files, is_shared = cluster.list_files(self.spec, age)
             is_marked = cluster.faults.finds_marker(self.spec.name)
-            marker_key, marker_time_ns = cluster.faults.identify_marker(self.spec.name)
             digest = str(hash(encode_value((files, is_marked))))
             file_inventories.append(
-                FileInventory()
-                if is_shared and digests
-                else FileInventory(files, is_marked, digest, False, marker_key, marker_time_ns)
+                FileInventory() if is_shared and digests else FileInventory(files, is_marked, digest, False)
             )
             if age == 0:
                 names = cluster.get_rows(self.spec, 0, files[0]).get_feature_names() if files else None

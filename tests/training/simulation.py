@@ -150,10 +150,6 @@ class Faults:
         """Return the worker's copy of the file, or None if it lacks it."""
         return rows
 
-    def identify_marker(self, worker):
-        """Return `FileInventory.marker_key` and `marker_time_ns`."""
-        return "", 0
-
     def finds_marker(self, worker):
         return True
 

@@ -15,7 +15,6 @@ from tests.training.shard_disks import SHARDS, STANDBY_SHARDS, DiskCluster, Writ
 
 
 def deliver_late(writer, shard, generator):
-    """Its disks keep the files of the previous hour, if any, and their markers."""
     writer.timed_events.append((generator.choice([0.3, 3, 30]), partial(writer.deliver_files, shard)))
 
 
@@ -59,6 +58,7 @@ FAULTS = [deliver_late, lose_file, refill_disk, correct_file, kill_worker, fail_
 def start_hour(cluster, hour, faults, generator):
     """`faults` are by shard."""
     writer = cluster.writer
+    writer.disks.clear()
     for shard in SHARDS:
         writer.create_files(shard)
         if faults.get(shard) is not deliver_late:
@@ -130,16 +130,6 @@ def test_every_hour_is_published_with_only_its_final_rows(seed):
             cluster.run_attempt()
         assert_complete(cluster)
         assert cluster.publication_count == publication_count + is_corrected
-
-
-def test_recurring_name_waits_for_the_new_files_of_a_shard_that_skipped_a_cycle():
-    cluster = publish_first_hour()
-    for hour in (2, 3):
-        start_hour(cluster, hour, {SHARDS[0]: deliver_late}, random.Random(0))
-        cluster.writer.timed_events.clear()
-        cluster.run_attempt()
-        assert cluster.published.model.missing_shards == [SHARDS[0]]
-        assert "another due time" in cluster.retrain.attempt.shard_errors[SHARDS[0]]
 
 
 def test_follow_up_does_not_declare_lost_rows_complete():
@@ -261,29 +251,6 @@ def test_late_shards_do_not_use_up_max_rounds():
         )
     cluster.run_attempt()
     assert_complete(cluster)
-
-
-def test_marker_of_the_previous_cycle_does_not_complete_a_half_written_shard():
-    cluster = DiskCluster(writer := Writer(0))
-    for shard in SHARDS:
-        writer.create_files(shard)
-        writer.deliver_files(shard)
-    cluster.fire_schedule(1)
-    cluster.run_attempt()
-    assert cluster.publication_count == 1
-    writer.final_files.clear()
-    for shard in SHARDS:
-        writer.disks[shard].clear()
-        writer.create_files(shard, indices=[0])
-        writer.deliver_files(shard, writes_marker=False)
-    cluster.fire_schedule(2)
-    cluster.run_attempt()
-    assert cluster.publication_count == 1
-    for shard in SHARDS:
-        writer.create_files(shard, indices=[1])
-        writer.deliver_files(shard)
-    cluster.run_attempt()
-    assert cluster.publication_count == 2
 
 
 @pytest.mark.parametrize("is_corrected", [False, True])

@@ -17,20 +17,12 @@ from detnewton.control.outcomes import (
     restore_result,
 )
 from detnewton.control.publication import publish_attempt
-from detnewton.control.recurring_names import (
-    describe_earlier_files,
-    find_next_cycle,
-    record_new_sites,
-    record_requested_write_times,
-    record_window,
-)
-from detnewton.control.registrations import record_trained_files
 from detnewton.control.site_rows import describe_site_loss
 from detnewton.control.state import Attempt, ClusterState, FileSet, Interruption, Origin, Publication, Retrain
+from detnewton.control.stated_times import StatedTime, find_time_mismatch
 from detnewton.formats.content_digests import has_changed_shard
 from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX, Outcome, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
-from detnewton.formats.snapshot_pattern import parse_logical_time
 
 MAX_RECORDED_ROUND_COUNT = 100
 MAX_ERROR_COUNT = 2
@@ -73,23 +65,17 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
     is_recorded = request.publish and record is not None and record.time == request.snapshot.time
     if isinstance(listing, FileSet) and listing.suspended_sites != draft.state.suspended_sites:
         listing = SUSPENSION_CHANGE
-    if isinstance(listing, FileSet) and (successor := find_next_cycle(draft.state, retrain, listing)):
-        retrain = draft.update_retrain(retrain.id, has_next_cycle_files=True)
-        _supersede_attempt(draft, retrain, f"superseded by retrain {successor.id}")
-        return
-    if isinstance(listing, FileSet) and record and is_recorded:
-        record_requested_write_times(draft, retrain.id, listing)
-        if not retrain.allows_older and (cause := describe_earlier_files(record, retrain, listing, draft.now)):
-            record_new_sites(draft, retrain, listing)
-            listing = cause
-        else:
-            record_window(draft, retrain, listing)
+    if isinstance(listing, FileSet) and (mismatch := find_time_mismatch(draft.state, retrain, listing)):
+        if mismatch.stated_time is StatedTime.LATER or attempt.origin is Origin.RETURNED_DATA:
+            retrain = draft.update_retrain(retrain.id, is_overwritten=True)
+            _supersede_attempt(draft, retrain, f"superseded by the files of another time: {mismatch.description}")
+            return
+        listing = mismatch.description  # A producer may write the manifest after the marker.
     if isinstance(listing, str):
         if attempt.files is not None:
             draft.restart_attempt(retrain.id, state=RetrainState.PENDING, files=None, verdicts={}, failed_check=None)
         draft.update_attempt(retrain.id, reason=(SNAPSHOT_WAIT_PREFIX + listing)[:MAX_REASON_LENGTH])
         return
-    listing = replace(listing, file_summaries={})
     if attempt.files is not None:
         if attempt.files.digest == listing.digest and not listing.replaces_version(attempt.files):
             return
@@ -108,8 +94,8 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
     if result and not result.shard_errors:
         is_changed = listing.omit_table_versions() != (result.files and result.files.omit_table_versions())
         draft.update_attempt(retrain.id, is_follow_up=is_changed and listing.has_same_keys(result.files))
-    if is_recorded and listing.site_keys and parse_logical_time(request.pattern, request.snapshot.name) is None:
-        draft.update_snapshot(request.model, request.snapshot.name, site_keys=listing.site_keys)
+    if is_recorded and record and record.has_stated_time != (listing.stated_time is not None):
+        draft.update_snapshot(request.model, request.snapshot.name, has_stated_time=not record.has_stated_time)
     if is_recorded and attempt.origin is Origin.SCHEDULE:
         draft.update_snapshot(request.model, request.snapshot.name, key=listing.snapshot_key)
     if request.publish and attempt.origin is not Origin.RETURNED_DATA:
@@ -273,5 +259,4 @@ def commit_round(draft: StateDraft, command: commands.CommitRound) -> None:
         outcome = decide_outcome(draft.state, retrain.id, command.outcome, command.coverage)
         report_outcome(draft, retrain := finish_attempt(draft, retrain.id, outcome))
         if outcome.state is RetrainState.PUBLISHED:
-            record_trained_files(draft, retrain)
             publish_attempt(draft, retrain, command.coverage)

@@ -9,7 +9,6 @@ from detnewton.config.coordinator import ScheduleSettings
 from detnewton.control.state import FileSet, Retrain, Sampling, SnapshotId, TrainingRequest
 from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import FailedCheck, Outcome, RetrainState
-from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.validation.ledger import ValidationResult
 
 Listing = FileSet | str
@@ -58,8 +57,6 @@ class FireSchedule(msgspec.Struct, frozen=True):
     listing: Listing
     due_time: float | None
     """None for an overdue snapshot, which uses up no due time."""
-    confirmed_time: float | None = None
-    """An upper bound on the Unix time. None unless the clocks of a majority, with a peer's, agree with the leader's."""
     is_below_newest: bool = False
     """See `Discovery`."""
 
@@ -220,9 +217,6 @@ class RegisterShards(msgspec.Struct, frozen=True):
     registrations: list[SnapshotRegistration]
     snapshots: list[SnapshotId]
     """The attempt's window, newest first."""
-    pattern: str = ""
-    publishing_model: str | None = DEFAULT_MODEL
-    """None for a candidate, whose files may be of a later time than its snapshot states."""
 
 
 class ForgetWorkers(ClientCommand, frozen=True):

@@ -12,7 +12,6 @@ from detnewton.control.commands import DeleteModel, RestoreCluster, TrainedVersi
 from detnewton.control.draft import MAX_MODEL_COUNT, MAX_SNAPSHOT_COUNT, StateDraft
 from detnewton.control.errors import ApiError
 from detnewton.control.publication import choose_version
-from detnewton.control.registrations import discard_cycles, discard_registrations
 from detnewton.control.state import ClusterState, Publication, SnapshotRecord
 from detnewton.formats.reports import RetrainState
 
@@ -36,7 +35,6 @@ def delete_model(draft: StateDraft, command: DeleteModel) -> None:
     _retain_samplings(draft, command.model, deletions)
     draft.update_cluster(models=models, deletion_revisions=deletions)
     draft.discard_retrains(retrain_ids)
-    discard_cycles(draft, command.model)
 
 
 def _retain_samplings(draft: StateDraft, model_name: str, deletion_revisions: Mapping[str, int]) -> None:
@@ -57,7 +55,7 @@ def _retain_samplings(draft: StateDraft, model_name: str, deletion_revisions: Ma
 def restore_cluster(draft: StateDraft, command: RestoreCluster) -> None:
     revision = max(draft.state.revision + 1, int(draft.now * REVISIONS_PER_SECOND))
     draft.update_cluster(cluster_id=command.cluster_id, revision=revision, minimum_revision=revision)
-    discard_registrations(draft)  # Corrections may have been registered since the backup.
+    draft.update_cluster(registrations={})  # Corrections may have been registered since the backup.
     for version, source in command.published.items():
         publication = draft.state.get_model(source.model).publication
         if publication and _is_same_model(draft.state, publication, source):

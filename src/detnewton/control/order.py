@@ -6,7 +6,6 @@ from detnewton.control.state import LogicalTime, ModelRecord, SnapshotId
 from detnewton.errors import InputError
 from detnewton.formats.pattern_derivation import derive_pattern
 from detnewton.formats.snapshot_pattern import (
-    find_last_period,
     find_period_start,
     format_snapshot_name,
     get_time_scale,
@@ -45,10 +44,8 @@ def resolve_snapshot(
     if declared_time is not None:
         if recurs and not 0 <= declared_time < _MAX_UNIX_TIME:
             raise InputError(f"logical_time must be in Unix seconds for the pattern {pattern!r}, got {declared_time}")
-        if recurs and format_snapshot_name(pattern, declared_time) == name:
-            declared_time = find_period_start(pattern, declared_time)
         scale = get_time_scale(pattern) if declared_pattern else ""
-        return SnapshotId(name, LogicalTime(scale, declared_time)), pattern
+        return SnapshotId(name, LogicalTime(scale, normalize_time(pattern, name, declared_time))), pattern
     if declared_pattern and not recurs:
         if parsed.time is None:
             raise InputError(f"snapshot {name!r} does not match snapshot_pattern {declared_pattern!r}")
@@ -58,10 +55,10 @@ def resolve_snapshot(
     return SnapshotId(name, recorded_time or parsed.time), pattern
 
 
-def find_last_occurrence(pattern: str, name: str, now: float) -> SnapshotId:
-    """Return the snapshot of the last period up to `now` that the wrapping `pattern` gives `name`."""
-    time = find_last_period(pattern, name, int(now))
-    return SnapshotId(name, None if time is None else LogicalTime("", time))
+def normalize_time(pattern: str, name: str, time: int) -> int:
+    """Return the start of the period of `name` if a wrapping `pattern` gives `time` that name, and otherwise `time`."""
+    is_unix_time = bool(pattern) and is_wrapping(pattern) and 0 <= time < _MAX_UNIX_TIME
+    return find_period_start(pattern, time) if is_unix_time and format_snapshot_name(pattern, time) == name else time
 
 
 def _select_pattern(name: str, known_patterns: Iterable[str]) -> str:

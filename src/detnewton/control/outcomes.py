@@ -4,8 +4,6 @@ from collections import defaultdict
 
 from detnewton.control.draft import StateDraft
 from detnewton.control.order import parse_snapshot
-from detnewton.control.recurring_names import release_files
-from detnewton.control.registrations import release_untrained_files
 from detnewton.control.snapshots import compute_condition_key, list_omitted_columns
 from detnewton.control.state import Attempt, Interruption, Origin, Retrain, Sampling, SnapshotRecord, TrainingRequest
 from detnewton.formats.reports import GateMeasure, Outcome, RetrainState
@@ -44,25 +42,9 @@ def finish_attempt(
         _record_sampling(draft, retrain)
         _record_verdict(draft, retrain)
         _record_served_evaluation(draft, retrain)
-        if outcome.state is not RetrainState.PUBLISHED and retrain.result is None:
-            release_files(draft, retrain)
-            is_requested = retrain.attempt.origin is Origin.REQUEST and interruption is not Interruption.SUPERSEDED
-            if is_requested and not _has_published_time(draft, retrain.request):
-                release_untrained_files(draft, retrain)
         if outcome.state is RetrainState.FAILED and retrain.result is None and _may_have_wrong_time(retrain):
             _discard_time(draft, retrain.request)
     return retrain
-
-
-def _has_published_time(draft: StateDraft, request: TrainingRequest) -> bool:
-    """Return whether a retrain with other settings has published the same snapshot."""
-    return any(
-        other.target == (request.model, True)
-        and other.request.snapshot == request.snapshot
-        and (attempt := other.converged_attempt) is not None
-        and attempt.state is RetrainState.PUBLISHED
-        for other in draft.state.retrains.values()
-    )
 
 
 def _may_have_wrong_time(failed: Retrain) -> bool:
@@ -92,8 +74,7 @@ def _discard_time(draft: StateDraft, request: TrainingRequest) -> None:
     times = [snapshot.time for snapshot in snapshots if snapshot.name == name]
     time = times[-1] if times else parse_snapshot(request.pattern, name).time
     if time is not None or not record.previous_key:
-        restored = {"key": record.previous_key, "site_keys": record.previous_site_keys}
-        draft.update_snapshot(request.model, name, time=time, previous_key="", previous_site_keys={}, **restored)
+        draft.update_snapshot(request.model, name, time=time, key=record.previous_key, previous_key="")
 
 
 def interrupt_attempt(draft: StateDraft, retrain: Retrain, interruption: Interruption, reason: str) -> Retrain:

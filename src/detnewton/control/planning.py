@@ -7,7 +7,6 @@ from typing import NamedTuple
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.control import commands
 from detnewton.control.commands import Command, Listing
-from detnewton.control.recurring_names import find_later_time
 from detnewton.control.schedule import Discovery, find_due_retrain, is_paused
 from detnewton.control.state import ClusterState, Interruption, Retrain
 from detnewton.control.transitions import apply_command
@@ -35,8 +34,6 @@ class DueListing(NamedTuple):
     discovery: Discovery | None = None
     started_at: float | None = None
     """The Unix time of that call. For `deadline_seconds`, its due time fires even after the interval has ended."""
-    confirmed_time: float | None = None
-    """See `FireSchedule`."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -64,9 +61,7 @@ def plan_commands(
         due = find_due_retrain(state, config, name, listed.discovery, now if is_expired else started_at)
         if due is not None and due.request.compute_id() == listed.retrain_id:
             is_below_newest = listed.discovery is not None and listed.discovery.is_below_newest
-            planned.append(
-                commands.FireSchedule(due.request, listed.listing, due.due_time, listed.confirmed_time, is_below_newest)
-            )
+            planned.append(commands.FireSchedule(due.request, listed.listing, due.due_time, is_below_newest))
     if observations.returned_ids and not planned:
         partial_ids = (retrain.id for retrain in list_partial_retrains(state, config, now))
         planned += [commands.StartFollowUp(key) for key in partial_ids if key in observations.returned_ids]
@@ -95,11 +90,9 @@ def list_partial_retrains(state: ClusterState, config: DeploymentConfig, now: fl
         if (retrain := state.retrains.get(publication.retrain_id)) and retrain.target not in busy_targets
         if retrain.attempt.state is RetrainState.PUBLISHED
         or retrain.attempt.interruption is Interruption.LOWER_COVERAGE
-        if retrain.attempt.files and not (retrain.is_cancelled or retrain.has_next_cycle_files)
+        if retrain.attempt.files and not (retrain.is_cancelled or retrain.is_overwritten)
         if retrain.attempt.files.suspended_sites == state.suspended_sites
         if now < retrain.requested_at + config.timing.deadline_seconds
-        # No listing of the leader would show that the workers' files are those of the later time.
-        if not (retrain.attempt.files.is_unidentified and find_later_time(retrain, state.retrains.values()))
     ]
 
 

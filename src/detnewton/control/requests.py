@@ -18,8 +18,6 @@ from detnewton.control.outcomes import (
     restore_result,
 )
 from detnewton.control.publication import confirm_request
-from detnewton.control.recurring_names import record_requested_write_times
-from detnewton.control.registrations import record_trained_files
 from detnewton.control.site_rows import describe_site_loss
 from detnewton.control.state import (
     Attempt,
@@ -30,6 +28,7 @@ from detnewton.control.state import (
     Retrain,
     TrainingRequest,
 )
+from detnewton.control.stated_times import StatedTime, find_time_mismatch
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import Outcome, RetrainState
 
@@ -181,6 +180,7 @@ def enqueue_retrain(draft: StateDraft, retrain: Retrain, listing: Listing) -> No
     draft.put_retrain(retrain)
     if request.publish:
         _record_time(draft, retrain)
+    _check_stated_time(draft.state, retrain, listing)
     apply_listing(draft, retrain, listing)
     queued = [other for other in draft.state.list_unfinished() if other.target == retrain.target]
     waiting = [other for other in queued if not other.is_runnable]
@@ -192,6 +192,20 @@ def enqueue_retrain(draft: StateDraft, retrain: Retrain, listing: Listing) -> No
         raise ApiError(ErrorCode.CONFLICT, message)
 
 
+def _check_stated_time(state: ClusterState, retrain: Retrain, listing: Listing) -> None:
+    """Refuse a complete snapshot whose manifest states a later time, or lacks a time that `retrain` needs.
+
+    If the name's previous time had such a manifest, the retrain waits instead, because it may follow the marker.
+    """
+    mismatch = find_time_mismatch(state, retrain, listing) if isinstance(listing, FileSet) else None
+    if mismatch is None or mismatch.stated_time is StatedTime.EARLIER:
+        return
+    record = state.get_model(retrain.request.model).snapshots.get(retrain.request.snapshot.name)
+    expects_manifest = record is not None and record.has_stated_time and not record.key
+    if mismatch.stated_time is StatedTime.LATER or not expects_manifest:
+        raise ApiError(ErrorCode.CONFLICT, mismatch.description)
+
+
 def _record_time(draft: StateDraft, retrain: Retrain) -> None:
     """If the name has recurred, the files that appear under it are no longer those of its earlier time."""
     model_name, snapshot = retrain.request.model, retrain.request.snapshot
@@ -201,8 +215,7 @@ def _record_time(draft: StateDraft, retrain: Retrain) -> None:
     previous_key = (record.key or record.previous_key) if record and record.time else ""
     draft.update_snapshot(model_name, snapshot.name, time=snapshot.time, key="", previous_key=previous_key)
     if record and previous_key:
-        site_keys = record.site_keys if record.key else record.previous_site_keys
-        draft.update_snapshot(model_name, snapshot.name, sampling=None, site_keys={}, previous_site_keys=site_keys)
+        draft.update_snapshot(model_name, snapshot.name, sampling=None)
     for other in draft.state.list_publishing(model_name):
         is_replaced = other.request.snapshot.name == snapshot.name and snapshot.is_newer_than(other.request.snapshot)
         if is_replaced and not other.is_runnable:
@@ -234,7 +247,7 @@ def _merge_request(draft: StateDraft, retrain: Retrain, unfinished: Retrain, com
     if is_unchanged and is_confirmed_since(command.revision, unfinished.request_revision):
         retrain = replace(unfinished, attempt=retrain.attempt)
         if not is_requested:
-            retrain = replace(retrain, requested_at=draft.now, requested_write_times={})
+            retrain = replace(retrain, requested_at=draft.now)
     if retrain.request_revision > draft.state.revision:
         draft.advance_revision()
     draft.put_retrain(retrain)
@@ -244,8 +257,6 @@ def _merge_request(draft: StateDraft, retrain: Retrain, unfinished: Retrain, com
         retrain = draft.restart_attempt(retrain.id, state=RetrainState.PENDING, files=None, verdicts={})
     if retrain.attempt.files is None or is_correction:
         apply_listing(draft, retrain, listing)
-    elif isinstance(listing, FileSet):
-        record_requested_write_times(draft, retrain.id, listing)
 
 
 def _confirm_publication(draft: StateDraft, retrain: Retrain, command: SubmitRetrain) -> None:
@@ -270,7 +281,6 @@ def record_content(draft: StateDraft, command: RecordContent) -> None:
         return
     if result.content_digest == command.content_digest and is_settled(draft, retrain, result, files):
         report_outcome(draft, restore_result(draft, retrain))
-        record_trained_files(draft, retrain)
         if retrain.request.publish and result.state is RetrainState.PUBLISHED:
             record_attempt_sampling(draft, retrain.request, result)
     elif retrain.request.publish and (refusal := admission.describe_refusal(draft.state, retrain)):

@@ -33,6 +33,7 @@ from detnewton.control.state import (
     SnapshotId,
     TrainingRequest,
 )
+from detnewton.control.stated_times import RECURRING_NAME_REMEDY
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.formats.snapshot_pattern import find_period_start, format_snapshot_name, get_time_scale, is_wrapping
@@ -163,7 +164,6 @@ def fire_schedule(draft: StateDraft, command: FireSchedule) -> None:
     if _needs_attempt(previous, command.listing) if previous else not retrain.cancelled_revision:
         _check_label(draft, request.model)
         _end_premature_retrains(draft, retrain)
-        _discard_future_time(draft, request, command.confirmed_time)
         admission.check_admission(draft.state, retrain)
         _end_outdated_retrains(draft, retrain)
         enqueue_retrain(draft, retrain, command.listing)
@@ -183,12 +183,10 @@ def _is_premature(draft: StateDraft, retrain: Retrain, due: TrainingRequest) -> 
 
 
 def _end_premature_retrains(draft: StateDraft, due: Retrain) -> None:
-    """One that has saved a round stays if its name states its time, because that snapshot then exists."""
+    """One that has saved a round stays, because that snapshot then exists."""
     name = due.request.model
     for other in draft.state.list_publishing(name):
-        # `_end_outdated_retrains` ends a recurring name's retrain that waits for its snapshot.
-        is_unproven = other.is_runnable if is_wrapping(other.request.pattern) else not other.attempt.rounds
-        if is_unproven and _is_premature(draft, other, due.request):
+        if not other.attempt.rounds and _is_premature(draft, other, due.request):
             reason = f"superseded by retrain {due.id}, because the leader's clock has been set back since its due time"
             interrupt_attempt(draft, other, Interruption.SUPERSEDED, reason)
             _discard_future_due_times(draft, name)
@@ -197,29 +195,6 @@ def _end_premature_retrains(draft: StateDraft, due: Retrain) -> None:
 def _discard_future_due_times(draft: StateDraft, model_name: str) -> None:
     fired_times = draft.state.get_model(model_name).schedule.fired_due_times
     draft.update_schedule(model_name, fired_due_times=tuple(time for time in fired_times if time <= draft.now))
-
-
-def _discard_future_time(draft: StateDraft, due: TrainingRequest, confirmed_time: float | None) -> None:
-    """Let `due` follow a recurring name that has its time from a clock that was ahead.
-
-    The current clock may be behind instead. So other nodes must confirm it, unless `due` has the name in service,
-    whose next files are newer by either clock.
-    """
-    model, name, time = draft.state.get_model(due.model), due.snapshot.name, due.snapshot.time
-    served = draft.state.retrains.get(model.publication.retrain_id) if model.publication else None
-    if not (served and is_wrapping(served.request.pattern) and is_wrapping(due.pattern)):
-        return
-    if not (_is_premature(draft, served, due) and model.publication and served.request.snapshot.time and time):
-        return
-    if name == served.request.snapshot.name or (confirmed_time is not None and served.requested_at > confirmed_time):
-        _discard_future_due_times(draft, due.model)
-        snapshot = SnapshotId(model.publication.snapshot.name, LogicalTime("", limit := time.value - 1))
-        draft.update_model(
-            due.model,
-            publication=replace(model.publication, snapshot=snapshot),
-            newest_times=model.newest_times | {"": min(limit, model.newest_times.get("", limit))},
-            watermarks={scale: value if scale else min(limit, value) for scale, value in model.watermarks.items()},
-        )
 
 
 def _end_outdated_retrains(draft: StateDraft, due: Retrain) -> None:
@@ -267,8 +242,13 @@ def _check_pattern(draft: StateDraft, model_name: str, pattern: str | None) -> N
             ErrorCode.CONFLICT,
             f"nothing orders the snapshots of snapshot_pattern {pattern!r} against {publication.snapshot.name!r}, "
             "which is in service; first retrain one of them with --snapshot-pattern and --allow-older, "
-            "and with --logical-time if their names recur",
+            "and with a manifest that states its time if their names recur",
         )
+
+
+def _check_manifest_root(draft: StateDraft, pattern: str | None) -> None:
+    if pattern and is_wrapping(pattern) and not draft.config.snapshots.has_root:
+        raise ApiError(ErrorCode.CONFLICT, f"the names of snapshot_pattern {pattern!r} recur; {RECURRING_NAME_REMEDY}")
 
 
 def compute_override_digest(settings: ScheduleSettings | None) -> str:
@@ -286,6 +266,7 @@ def set_schedule(draft: StateDraft, command: SetSchedule) -> None:
     if effective.enabled:
         _check_label(draft, name)
         _check_pattern(draft, name, effective.snapshot_pattern)
+        _check_manifest_root(draft, effective.snapshot_pattern)
     digests = (*(other for other in schedule.override_digests if other != digest), digest)[-_RECORDED_OVERRIDE_COUNT:]
     draft.update_schedule(name, override=settings, override_revision=draft.advance_revision(), override_digests=digests)
     if settings is None or not is_plain_pause(settings):
@@ -304,7 +285,9 @@ def set_schedule_pause(draft: StateDraft, command: SetSchedulePause) -> None:
     ):
         raise ApiError(ErrorCode.CONFLICT, f"model {name!r} has no enabled schedule; it retrains only on request")
     if command.is_paused != schedule.is_paused or not is_confirmed_since(command.revision, schedule.pause_revision):
-        draft.update_schedule(name, is_paused=command.is_paused, pause_revision=draft.advance_revision())
+        draft.update_schedule(
+            name, is_paused=command.is_paused, pause_cause="", pause_revision=draft.advance_revision()
+        )
 
 
 def _enable_override(draft: StateDraft, command: SetSchedulePause, override: ScheduleSettings) -> None:

@@ -12,7 +12,6 @@ from detnewton.api import FINISHED_STATES, RoundOverview, WorkerStatus
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.config.deployment import reserve_columns
 from detnewton.formats.codec import compute_digest, encode_value
-from detnewton.formats.file_summaries import FileSummary
 from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import FailedCheck, GateReport, RetrainState, ServedEvaluation
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, TrainingSettings
@@ -93,8 +92,8 @@ class FileSet(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The listing has omitted their files."""
     site_keys: dict[str, str] = {}
     """Identifies each site's files of the newest snapshot. Empty unless files belong to sites."""
-    file_summaries: dict[str, dict[str, FileSummary]] = {}
-    """By recurring name and site. They are stored in each `SnapshotRecord`, and not with the attempt."""
+    stated_time: int | None = None
+    """The `time` of the newest snapshot's `_manifest.json`. None if it has none, or if the name states the time."""
     table_version: str | None = None
     """The attempt reads this version of a table, whatever is committed later."""
     unreadable_version: str | None = None
@@ -195,10 +194,8 @@ class Retrain(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     requested_at: float
     request_revision: int
     """`requested_at` and `request_revision` are those of the last request for it."""
-    requested_write_times: dict[str, float] = {}
-    """By site of a recurring name: the newest modification time in the first listing for that request, as Unix time."""
-    has_next_cycle_files: bool = False
-    """Since that request, the files of a later time have replaced its own, so it gets no follow-up."""
+    is_overwritten: bool = msgspec.field(default=False, name="has_next_cycle_files")
+    """Since that request, a listing has found files of another logical time under its name, so it gets no follow-up."""
     is_resubmitted: bool = False
     replaced_manifests: tuple[str, ...] = ()
     """The digests of the last manifests that a later request has replaced."""
@@ -259,11 +256,8 @@ class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     """The `FileSet.snapshot_key` that was last scheduled or published."""
     previous_key: str = ""
     """If the name has recurred: the `key` of its previous time."""
-    site_keys: dict[str, str] = {}
-    previous_site_keys: dict[str, str] = {}
-    """The same two for `FileSet.site_keys`, which a suspension does not change. Only for a name that can recur."""
-    file_summaries: dict[str, FileSummary] = {}
-    """By site: the files that a retrain or its window has last accepted under this name, if the name can recur."""
+    has_stated_time: bool = False
+    """A manifest stated the time of the files that a publishing retrain last accepted under this name."""
     published_sites: tuple[str, ...] = ()
     published_time: LogicalTime | None = None
     """Some model in service has had the rows of each of `published_sites` in the snapshot of `published_time`."""
@@ -316,6 +310,8 @@ class ScheduleState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     """It suspends whichever settings apply, until an operator resumes the schedule."""
     pause_revision: int = 0
     """At which it was last paused or resumed."""
+    pause_cause: str = ""
+    """Why an upgrade has paused it, with the remedy. Empty if an operator has."""
     fired_due_times: tuple[float, ...] = ()
     """The most recent ones, and not only the highest, so that a leader whose clock is ahead suppresses none."""
     last_snapshot: str | None = None
@@ -361,22 +357,11 @@ class ExpectedWorker(msgspec.Struct, frozen=True, array_like=True):
     disconnect_revision: int = 0
 
 
-class CycleKeys(msgspec.Struct, frozen=True, array_like=True):
-    """A shard's `ShardRegistration.file_keys` at one logical time of a recurring name."""
-
-    time: LogicalTime
-    keys: tuple[str, ...]
-    model: str = ""
-    """The model whose time it is. Empty for a registration of release 0.5.0, which applies to every model."""
-
-
 class StoredRegistration(msgspec.Struct, frozen=True, array_like=True):
     value: SnapshotRegistration
     time: LogicalTime | None
     number: int
     """It increases with each write. The lowest expires first."""
-    cycles: dict[str, list[CycleKeys]] = {}
-    """By shard, for each model's last two logical times. Empty unless the name recurs. They outlast `value`."""
 
 
 class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -402,6 +387,8 @@ class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     """
     has_all_labels: bool = False
     """`reserved_labels` has those of release 0.5.0's retrains. A leader of that release drops this field."""
+    has_checked_schedules: bool = False
+    """`pause_recurring_schedules` has been applied."""
     deleted_samplings: dict[str, dict[str, SnapshotRecord]] = {}
     """By deleted model and snapshot name, with only `time` and the sampling fields, which describe the files."""
     retrains: dict[str, Retrain] = {}

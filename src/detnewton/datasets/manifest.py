@@ -22,6 +22,7 @@ from detnewton.errors import InputError
 from detnewton.formats.block_lists import BLOCK_LIST_PATTERN, MAX_SINGLE_BLOCK_BYTES
 from detnewton.formats.fingerprints import PAGED_PREFIX, SAMPLED_PREFIX, get_byte_count
 from detnewton.formats.settings import DataSettings, ManifestEntry
+from detnewton.formats.snapshot_pattern import parse_time
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.readers.errors import DataUnavailableError, translate_read_errors
 from detnewton.readers.names import MANIFEST_FILE_NAME as MANIFEST_FILE_NAME
@@ -85,6 +86,8 @@ class _StoredManifest(_VersionHeader, forbid_unknown_fields=True):
     """Decoded one by one, because a single call would hold the GIL for all of them."""
     weight: str | None = None
     """The column that the weight sums were computed from."""
+    time: int | str | msgspec.UnsetType = msgspec.UNSET
+    """The snapshot's logical time, in a form that `parse_time` accepts."""
 
 
 def build_manifest(snapshot_uri: str, settings: DataSettings, *, hashes_files: bool = False) -> list[ManifestEntry]:
@@ -144,6 +147,12 @@ class ManifestFile:
         with translate_read_errors(f"manifest {self.path}"):
             return _decode_header(self.content).weight != settings.weight
 
+    def decode_time(self) -> int | None:
+        """Return the logical time that the manifest states, if any."""
+        with translate_read_errors(f"manifest {self.path}"):
+            time = _decode_header(self.content).time
+            return None if time is msgspec.UNSET else parse_time(str(time))
+
     def decode_entries(self, settings: DataSettings | None) -> list[ManifestEntry]:
         """Without `settings`, the weight sums may be those of any column."""
         with translate_read_errors(f"manifest {self.path}"):
@@ -161,12 +170,16 @@ def read_manifest_file(snapshot_uri: str) -> ManifestFile | None:
             return ManifestFile(path, source.read())
 
 
-def write_manifest(snapshot_uri: str, settings: DataSettings, entries: list[ManifestEntry]) -> None:
-    """Atomically write `_manifest.json` into the existing snapshot directory."""
+def write_manifest(
+    snapshot_uri: str, settings: DataSettings, entries: list[ManifestEntry], time: int | None = None
+) -> None:
+    """Atomically write `_manifest.json` into the existing snapshot directory. `time` is its logical time."""
     store, directory = resolve_uri(snapshot_uri)
     path = f"{directory}/{MANIFEST_FILE_NAME}"
     lines = [msgspec.Raw(b"\n" + msgspec.json.encode(entry)) for entry in entries]
-    content = msgspec.json.encode(_StoredManifest(_FORMAT_VERSION, lines, settings.weight))
+    content = msgspec.json.encode(
+        _StoredManifest(_FORMAT_VERSION, lines, settings.weight, msgspec.UNSET if time is None else time)
+    )
     try:
         store.write_file(path, content + b"\n")
     except OSError as error:

@@ -1,4 +1,4 @@
-"""Identifies a snapshot's marker files, so that those of two cycles of a recurring name can be told apart."""
+"""Checks single files of a snapshot without listing it."""
 
 from detnewton.datasets.listing import DataLocation
 from detnewton.readers.errors import translate_read_errors

@@ -27,6 +27,8 @@ class Catalog(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict=True):
     """Of a table's partition. A compaction then changes only `change_digests`."""
     has_declared_files: bool = False
     """A table's log or the request names the files, so no worker lists a directory."""
+    stated_time: int | None = None
+    """The `time` of its `_manifest.json`. None if that has none, or if the snapshot's name states the time."""
 
     @cached_property
     def has_shard_fingerprints(self) -> bool:

@@ -2,7 +2,6 @@
 
 import hashlib
 import re
-from collections.abc import Mapping
 
 import msgspec
 
@@ -30,10 +29,6 @@ class ShardRegistration(msgspec.Struct, frozen=True, array_like=True):
     released_fingerprints: dict[str, str] = {}
     released_revision: int = 0
     """The lost files that a request has given up, and its revision. They stay lost for the retrains that precede it."""
-    marker_key: str = ""
-    """`FileInventory.marker_key`"""
-    write_time_ns: int = 0
-    """The newest modification time of a file that was registered, or for objects of their marker. 0 if unknown."""
 
 
 class SnapshotRegistration(msgspec.Struct, frozen=True):
@@ -46,15 +41,6 @@ class SnapshotRegistration(msgspec.Struct, frozen=True):
     """The others. They verify no copy, but show which files a later listing has lost."""
 
 
-class RequestedCycle(msgspec.Struct, frozen=True):
-    """The logical time for which a recurring name was requested."""
-
-    snapshot: str
-    pattern: str
-    logical_time: int
-    requested_at: float
-
-
 class RegistrationContext(msgspec.Struct, frozen=True, kw_only=True):
     """What an attempt's registrations depend on, other than the stored ones and the listings."""
 
@@ -65,11 +51,6 @@ class RegistrationContext(msgspec.Struct, frozen=True, kw_only=True):
     """False for a schedule, a probe and a follow-up, none of which removes lost files from a shard."""
     queue_position: int | None = None
     """The attempt's. Unlike `request_revision`, it does not rise if the request is repeated during the attempt."""
-    other_cycle_keys: Mapping[str, Mapping[str, frozenset[str]]] = {}
-    """By snapshot and shard: the keys of the files and markers of other logical times of a recurring name."""
-    earliest_write_times: Mapping[str, float] = {}
-    """By recurring name: the Unix time before which a marker is of an earlier cycle."""
-    requested_cycle: RequestedCycle | None = None
     trusts_unverified_copies: bool = False
     """`snapshots.trust_unverified_copies`"""
 

@@ -3,8 +3,10 @@
 A pattern has `strftime` directives, `%N` for a counter, and literal text. Nothing here reads a clock.
 """
 
+import math
 import re
 from bisect import bisect_left
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, date, datetime, timedelta, timezone, tzinfo
 from functools import lru_cache
@@ -152,6 +154,21 @@ def parse_logical_time(pattern: str, name: str) -> int | None:
     parts = [(counter, (LOGICAL_TIME_BITS - _UNIX_TIME_BITS) // len(counters)) for counter in counters]
     parts.insert(len(compiled.codes) - len(compiled.codes.lstrip("N")), (unix_time, _UNIX_TIME_BITS))
     return _pack_integers(parts)
+
+
+def parse_time(text: str) -> int:
+    """Return the logical time that `text` gives as a non-negative integer, or in ISO 8601 with a UTC offset."""
+    time = -1
+    with suppress(ValueError, OverflowError):
+        if text.isdigit():
+            time = int(text)
+        elif (instant := datetime.fromisoformat(text)).tzinfo is not None:
+            time = math.floor(instant.timestamp())
+    if not 0 <= time < 2**LOGICAL_TIME_BITS:
+        raise InputError(
+            f"expected a non-negative integer, or a time with a UTC offset such as 2027-03-01T05:00Z, got {text!r}"
+        )
+    return time
 
 
 def format_snapshot_name(pattern: str, unix_time: int) -> str | None:

@@ -14,10 +14,12 @@ from deltalake import write_deltalake
 from pyiceberg.expressions import EqualTo
 
 from testing.object_store import BUCKET
+from testing.snapshot_files import write_stated_time
 from testing.tables import create_iceberg_table, create_rows
 from tests.control.schedule_world import MIDNIGHT, compute_unix_time
 
 LABEL_MARKER = "_LABELS_FINAL"
+RECURRING_PATTERNS = "hour=%H", "latest"
 SHARD_COUNT = 2
 
 
@@ -39,8 +41,6 @@ class DirectoryWriter(Writer):
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self.has_real_times = True
-        """Otherwise the modification times are in 1970, so they do not identify an earlier cycle's files."""
         self.sites = ["east", "west"] if self.case.root.startswith("site") else [""]
         self._times = itertools.count(MIDNIGHT)
         self._commits_each_task = self.generator.random() < 0.5
@@ -54,7 +54,7 @@ class DirectoryWriter(Writer):
 
     def write_hour(self, hour, name, is_missed):
         """In a missed hour, one job does not run, or does not add the final labels."""
-        self._times = itertools.count(compute_unix_time(hour) if self.has_real_times else 3600 * (hour + 1))
+        self._times = itertools.count(compute_unix_time(hour))
         groups = [[site] for site in self.sites] if self.case.root == "site_roots" else [self.sites]
         jobs = [self._run_job(hour, name, sites) for sites in groups]
         if is_missed:
@@ -80,14 +80,20 @@ class DirectoryWriter(Writer):
         os.utime(path, (time, time))
 
     def _run_job(self, hour, name, sites):
+        """The manifest is deleted first, because it has no hashes that would show the next files to be others."""
+        (self._get_root(sites[0]) / name / "_manifest.json").unlink(missing_ok=True)
         if self.case.marker == LABEL_MARKER:
             yield from self._write_files(hour, name, sites, "_SUCCESS", is_final=False)
             yield "provisional"
             yield from self._write_files(hour, name, sites, "_SUCCESS", is_final=True)
-            self._write_file(self._get_root(sites[0]) / name / LABEL_MARKER)
-            yield
         else:
             yield from self._write_files(hour, name, sites, self.case.marker, is_final=True)
+        if self.case.pattern in RECURRING_PATTERNS:
+            write_stated_time(self._get_root(sites[0]) / name, compute_unix_time(hour))
+            yield
+        if self.case.marker == LABEL_MARKER:
+            self._write_file(self._get_root(sites[0]) / name / LABEL_MARKER)
+            yield
 
     def _write_files(self, hour, name, sites, marker, is_final):
         root, completion = self._get_root(sites[0]), self.case.completion

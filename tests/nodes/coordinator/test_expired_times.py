@@ -7,6 +7,7 @@ from detnewton.control.commands import SubmitRetrain
 from detnewton.control.state import LogicalTime, SnapshotId
 from detnewton.nodes.coordinator.leadership import operations
 from testing.shards import build_columns, write_columns
+from testing.snapshot_files import write_stated_time
 from testing.waiting import wait_until_async
 from tests.nodes.coordinator.idle_leader import build_request, publish_active_retrain, run_idle_leader
 
@@ -22,7 +23,7 @@ async def test_revert_restores_the_time_of_an_expired_retrain(deployment, tmp_pa
     async with run_idle_leader(deployment.config) as term:
         for hour in (1, 2, 3):
             write_columns(tmp_path / "data/latest/part.parquet", build_columns(row_count=10 * hour))
-            (tmp_path / "data/latest/_SUCCESS").touch()
+            write_stated_time(tmp_path / "data/latest", 3600 * hour)
             retrain_ids.append(await submit_time(term, 3600 * hour))
             await wait_until_async(lambda: term.state.list_running())
             versions.append(await publish_active_retrain(term))

@@ -1,15 +1,14 @@
 """A schedule relies on the leader's clock only as far as the other replicas' clocks support it."""
 
 import time
-from unittest.mock import AsyncMock, Mock, patch
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
 from detnewton.config.coordinator import ScheduleSettings
-from detnewton.nodes.coordinator.leadership import clocks as clocks_module
 from detnewton.nodes.coordinator.leadership.clocks import PeerClocks
 from detnewton.nodes.coordinator.leadership.term import TermEndedError
-from testing.snapshot_files import write_hour
+from testing.snapshot_files import write_hour, write_stated_time
 from tests.control.schedule_world import compute_unix_time
 from tests.nodes.coordinator.idle_leader import run_replica
 from tests.nodes.coordinator.simulated_leader import Case, SimulatedLeader
@@ -47,6 +46,7 @@ async def run_due_time(leader, root, hour, peer_offsets):
     """Return the name in service afterwards."""
     write_hour(root, hour, hour)
     (root / f"hour-{hour}").rename(root / f"hour-{hour:02}")
+    write_stated_time(root / f"hour-{hour:02}", compute_unix_time(hour))
     record_offsets(leader.peer_clocks, peer_offsets)
     leader.now = compute_unix_time(hour)
     await leader.publish_windows()
@@ -56,14 +56,6 @@ async def run_due_time(leader, root, hour, peer_offsets):
 @pytest.fixture
 def leader(tmp_path):
     return SimulatedLeader(Case("directory", "marker", "_SUCCESS", "hour-%H", True), {"root": str(tmp_path)})
-
-
-@pytest.mark.parametrize(
-    ("peer_offsets", "expected"), [([0, None], "hour-03"), ([None, None], "hour-08"), ([18_000, None], "hour-08")]
-)
-async def test_earlier_hour_is_published_only_with_a_confirmed_clock(leader, tmp_path, peer_offsets, expected):
-    assert await run_due_time(leader, tmp_path, 8, [None, None]) == "hour-08"
-    assert await run_due_time(leader, tmp_path, 3, peer_offsets) == expected
 
 
 @pytest.mark.parametrize(("offset_seconds", "message"), [(7200, "behind"), (-7200, "ahead of")])
@@ -97,28 +89,3 @@ async def test_replica_reads_a_clock_from_the_date_header(deployment):
             start_time = time.monotonic()
             epoch = await replica._fetch_clock_epoch("peer")
     assert epoch + start_time == pytest.approx(compute_unix_time(1), abs=1)
-
-
-@pytest.mark.parametrize(
-    ("own_offsets", "workers", "expected"),
-    [
-        ([0, 18_000, 0], [(0, 0)], "hour-03"),
-        ([18_000, 0], [(0, 0), (0, 0), (0, 18_000)], "hour-03"),
-        ([0, -18_000], [(0, 0)], "hour-08"),
-        ([0, -18_000], [(0, 0), (15, -18_000), (15, -18_000)], "hour-08"),
-        ([-18_000], [(0, -18_000)], "hour-08"),
-        ([0, 18_000, 0], [], "hour-08"),
-    ],
-    ids=["was_ahead", "started_ahead", "is_behind", "workers_restarted_behind", "all_started_behind", "no_worker"],
-)
-async def test_workers_confirm_the_setback_of_a_single_replicas_clock(
-    leader, tmp_path, monkeypatch, own_offsets, workers, expected
-):
-    """The clock is read at 10 s, 20 s and so on. `workers` has each one's start time and clock offset."""
-    for index, offset in enumerate(own_offsets, 1):
-        readings = Mock(**{"monotonic.return_value": 10 * index, "time.return_value": 10 * index + offset})
-        monkeypatch.setattr(clocks_module, "time", readings)
-        leader.peer_clocks.record_workers([(start, start + offset) for start, offset in workers])
-        if index == 1:
-            assert await run_due_time(leader, tmp_path, 8, []) == "hour-08"
-    assert await run_due_time(leader, tmp_path, 3, []) == expected

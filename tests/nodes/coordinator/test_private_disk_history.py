@@ -24,7 +24,6 @@ from tests.nodes.coordinator.idle_leader import submit_snapshot
 SHARDS = ("country=de", "country=fr")
 ROW_COUNT = 5000
 START_TIME = (int(time.time()) // 86400 - 3) * 86400
-"""At any time of day, the next period of each hour up to 30 has begun."""
 
 
 class Site:
@@ -36,8 +35,9 @@ class Site:
             (directory / name).mkdir()
 
     def write_snapshot(
-        self, name, seed, change_columns=lambda columns: None, has_manifest=False, rewritten_shards=SHARDS
+        self, name, seed, change_columns=lambda columns: None, has_manifest=False, rewritten_shards=SHARDS, hour=None
     ):
+        """With `hour`, a manifest states its time."""
         staging_root = self.directory / "staging"  # The leader must never list a file in `root`.
         for index, shard in enumerate(SHARDS):
             if shard in rewritten_shards:
@@ -45,8 +45,9 @@ class Site:
                 write_columns(self.directory / shard / name / shard / "part-0.parquet", columns)
             shutil.copytree(self.directory / shard / name / shard, staging_root / name / shard)
         (self.root / name).mkdir(exist_ok=True)
-        if has_manifest:
-            run_successfully("manifest", staging_root / name, "--write")
+        if has_manifest or hour is not None:
+            options = [] if hour is None else ["--time", START_TIME + 3600 * hour]
+            run_successfully("manifest", staging_root / name, "--write", *options)
             (staging_root / name / "_manifest.json").rename(self.root / name / "_manifest.json")
         shutil.rmtree(staging_root)
         for path in ("root", *SHARDS):
@@ -115,13 +116,12 @@ def test_follow_up_with_a_returned_shard_has_the_served_rows(site):
     assert status.served_evaluation.is_in_sample
 
 
-@expect_known_issue("only a change under the served model's newest name gives another key")
 def test_next_cycle_is_out_of_sample_in_a_window_of_a_whole_cycle(site):
     with site.run_cluster() as client:
         for hour in 0, 12, 24:
-            name = site.write_snapshot(f"hour-{hour % 24:02d}", hour)
+            name = site.write_snapshot(f"hour-{hour % 24:02d}", hour, hour=hour)
             status, _ = publish_snapshot(client, name, window=2, **select_hour(hour))
-    check_expectation(not status.served_evaluation.is_in_sample, status.served_evaluation)
+    assert not status.served_evaluation.is_in_sample
 
 
 def test_correction_replaces_the_accepted_click_rate_of_its_first_version(site):
@@ -140,10 +140,10 @@ def test_correction_replaces_the_accepted_click_rate_of_its_first_version(site):
 
 @pytest.mark.parametrize("has_times", [True, False])
 def test_new_rows_under_a_constant_name_are_out_of_sample(site, has_times):
-    times = [{"logical_time": START_TIME + 3600 * hour} if has_times else {} for hour in range(3)]
-    with site.run_cluster(has_root=False) as client:
+    with site.run_cluster(has_root=has_times) as client:
         statuses = [
-            publish_snapshot(client, site.write_snapshot("latest", hour), **times[hour])[0] for hour in range(3)
+            publish_snapshot(client, site.write_snapshot("latest", hour, hour=hour if has_times else None))[0]
+            for hour in range(3)
         ]
     assert [status.served_evaluation.is_in_sample for status in statuses[1:]] == [False, False]
 
@@ -160,13 +160,13 @@ def test_candidates_have_one_files_digest_unless_a_shard_is_corrected(site, is_c
     assert len(digests) == 1 + is_corrected
 
 
-def test_recurring_name_waits_for_a_new_manifest_and_marker(site):
+def test_recurring_name_waits_for_the_manifest_of_its_time(site):
     with site.run_cluster() as client:
         for hour, name in (5, "hour-05"), (28, "hour-04"):
-            publish_snapshot(client, site.write_snapshot(name, hour, has_manifest=True), **select_hour(hour))
+            publish_snapshot(client, site.write_snapshot(name, hour, hour=hour), **select_hour(hour))
         retrain_id = client.submit_retrain("hour-05", minimum_coverage=1, **select_hour(29))
-        assert "still has the files of an earlier due time" in client.get_retrain(retrain_id).reason
-        site.write_snapshot("hour-05", 29, has_manifest=True)
+        assert "states the time" in client.get_retrain(retrain_id).reason
+        site.write_snapshot("hour-05", 29, hour=29)
         status = client.wait_for_retrain(retrain_id, timeout_seconds=120)
         assert (status.state, client.get_model(status.version).row_count) == ("published", 2 * (ROW_COUNT + 29))
 
@@ -176,10 +176,10 @@ def test_window_takes_a_manifest_only_in_its_own_cycle(site, seed, expected):
     """Seed 5 gives the previous day's files a new marker."""
     with site.run_cluster() as client:
         for hour, name in (5, "hour-05"), (28, "hour-04"):
-            publish_snapshot(client, site.write_snapshot(name, hour, has_manifest=True), **select_hour(hour))
+            publish_snapshot(client, site.write_snapshot(name, hour, hour=hour), **select_hour(hour))
         if seed:
-            site.write_snapshot("hour-05", seed, has_manifest=True)
-        name = site.write_snapshot("hour-06", 30, has_manifest=True)
+            site.write_snapshot("hour-05", seed, hour=seed)
+        name = site.write_snapshot("hour-06", 30, hour=30)
         _, model = publish_snapshot(client, name, window=2, **select_hour(30))
     assert model.older_snapshots == expected
 
@@ -237,20 +237,6 @@ def test_lost_partition_that_where_cannot_match_delays_no_retrain(site):
     check_expectation(status.state == "published", status.reason)
 
 
-@expect_known_issue("only the whole manifest is compared with that of the previous cycle")
-def test_recurring_name_waits_for_each_shard_of_a_manifest(site):
-    with site.run_cluster() as client:
-        for hour, name in (5, "hour-05"), (28, "hour-04"):
-            publish_snapshot(client, site.write_snapshot(name, hour, has_manifest=True), **select_hour(hour))
-        site.write_snapshot("hour-05", 29, has_manifest=True, rewritten_shards=SHARDS[:1])
-        retrain_id = client.submit_retrain("hour-05", minimum_coverage=1, **select_hour(29))
-        for status in client.follow_retrain(retrain_id, timeout_seconds=120):
-            if "earlier due time" in status.reason:
-                return
-        assert status.state == "published", status.reason
-        check_expectation(False, client.get_model(status.version).row_count)
-
-
 @expect_known_issue("the bound of one restart covers only the files that the leader lists")
 async def test_rewrites_of_an_older_snapshot_in_every_last_round_do_not_starve_the_retrain(tmp_path, monkeypatch):
     disk, root, config_path = tmp_path / "disk", tmp_path / "root", tmp_path / "deployment.toml"
@@ -294,11 +280,10 @@ def test_worse_id_model_of_new_rows_under_a_constant_name_is_rejected(site, has_
         columns["label"] = 1 * (generator.logistic(size=len(ids)) < 0.5 * columns["x0"] + effects[ids] - 1)
 
     states = []
-    with site.run_cluster(has_root=False) as client:
+    with site.run_cluster(has_root=has_times) as client:
         for hour, id_l2 in enumerate([2e-4, 3e-3]):
-            fields = {"logical_time": START_TIME + 3600 * hour} if has_times else {}
-            name = site.write_snapshot("latest", hour, add_ids)
-            retrain_id = client.submit_retrain(name, ids=["ad"], id_l2=id_l2, minimum_coverage=1, **fields)
+            name = site.write_snapshot("latest", hour, add_ids, hour=hour if has_times else None)
+            retrain_id = client.submit_retrain(name, ids=["ad"], id_l2=id_l2, minimum_coverage=1)
             states.append(client.wait_for_retrain(retrain_id, timeout_seconds=120).state)
     assert states in (["published", "rejected"], ["published", "published"])
     check_expectation(states[1] == "rejected", states)
@@ -309,8 +294,8 @@ def test_recurring_name_takes_a_shard_that_is_rewritten_with_equal_bytes(site):
     with site.run_cluster() as client:
         for hour in 5, 29:
             write_columns(site.directory / SHARDS[1] / "hour-05" / SHARDS[1] / "part-0.parquet", static_columns)
-            site.write_snapshot("hour-05", hour, has_manifest=True, rewritten_shards=SHARDS[:1])
+            site.write_snapshot("hour-05", hour, rewritten_shards=SHARDS[:1], hour=hour)
             retrain_id = client.submit_retrain("hour-05", minimum_coverage=1, **select_hour(hour))
             for status in client.follow_retrain(retrain_id, timeout_seconds=120):
-                assert "earlier due time" not in status.reason
+                assert "states the time" not in status.reason
             assert client.get_model(status.version).row_count == ROW_COUNT + hour + 100

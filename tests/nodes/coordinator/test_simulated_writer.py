@@ -65,16 +65,8 @@ async def run_writer(case, writer, missed_hours):
     return windows
 
 
-def list_parameters():
-    """A local writer of recurring hours runs twice, because real modification times make the records redundant."""
-    for case in list_cases():
-        yield pytest.param(case, True, id=(name := "-".join(map(str, case))))
-        if case.pattern == "hour=%H" and case.root != "s3":
-            yield pytest.param(case, False, id=f"{name}-placeholder_times")
-
-
-@pytest.mark.parametrize(("case", "has_real_times"), list(list_parameters()))
-async def test_exactly_the_final_hours_are_published(case, has_real_times, tmp_path, request):
+@pytest.mark.parametrize("case", list(list_cases()), ids=lambda case: "-".join(map(str, case)))
+async def test_exactly_the_final_hours_are_published(case, tmp_path, request):
     generator = random.Random(str(case))
     arguments = tmp_path / f"root-{generator.getrandbits(32)}", case, generator
     if case.root == "s3":
@@ -82,7 +74,6 @@ async def test_exactly_the_final_hours_are_published(case, has_real_times, tmp_p
         writer = BucketWriter(*arguments, client=create_client(port), uri=format_uri(port, arguments[0].name))
     else:
         writer = (TableWriter if case.root in TABLE_ROOTS else DirectoryWriter)(*arguments)
-    writer.has_real_times = has_real_times
     hours = HOURS[case.pattern]
     missed_hours = {generator.choice(hours[3:6] if case.pattern == "hour=%H" else hours[1:-1])}
 

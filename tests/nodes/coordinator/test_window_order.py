@@ -12,6 +12,10 @@ from detnewton.nodes.coordinator.inputs import series
 from detnewton.nodes.coordinator.inputs.window import list_window
 from detnewton.readers.errors import DataUnavailableError
 from testing.listings import create_files, get_names
+from testing.snapshot_files import write_stated_time
+
+FOUR_YEARS_SECONDS = 1461 * 86400
+"""It keeps the dates, and makes every stated time positive."""
 
 
 def create_snapshots(root, names):
@@ -90,8 +94,11 @@ def test_train_stays_in_a_parent_whose_number_is_no_time(tmp_path, prefix):
 )
 def test_wrapping_window_takes_the_preceding_periods_of_one_cycle(tmp_path, pattern, name, expected):
     create_snapshots(tmp_path, " ".join([name, *expected, "hour-99"]))
-    listing = list_series(tmp_path, name, 48, snapshot_pattern=pattern, logical_time=3600)
-    assert get_names(listing) == [name, *expected] and listing.logical_times == expected
+    for older_name, time in expected.items():
+        write_stated_time(tmp_path / older_name, time + FOUR_YEARS_SECONDS)
+    listing = list_series(tmp_path, name, 48, snapshot_pattern=pattern, logical_time=3600 + FOUR_YEARS_SECONDS)
+    assert get_names(listing) == [name, *expected]
+    assert listing.logical_times == {name: time + FOUR_YEARS_SECONDS for name, time in expected.items()}
 
 
 @pytest.mark.parametrize("logical_time", [None, 7200])

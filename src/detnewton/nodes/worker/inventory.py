@@ -17,11 +17,8 @@ from detnewton.datasets.listing import (
     locate_file,
     measure_row_group,
 )
-from detnewton.datasets.markers import identify_markers
 from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.formats.codec import compute_digest, encode_value
-from detnewton.formats.file_summaries import is_placeholder_time
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split
 from detnewton.loading.feature_names import find_feature_names, merge_id_columns, select_schema_files
@@ -179,7 +176,6 @@ class Storage:
         try:
             # The marker is read first, so that a listing with the marker has every file.
             is_marked = has_marker(self.location, name, self.marker, site=site)
-            marker_key, marker_time_ns = self._identify_marker(name) if shard and is_marked else ("", 0)
             files = list_snapshot_files(self.location, name, site=site, shard=shard)
         except DetnewtonError as error:
             is_emptied = isinstance(error, EmptyShardError) and is_marked
@@ -188,19 +184,12 @@ class Storage:
             files = {entry: replace(file, inode=0) for entry, file in files.items()}
         expected = {key: digest for key, digest in change_digests.items() if key in (site, EVERY_SITE)}
         digest = f"{compute_change_digest(files)[:16]}{is_marked:d}"
-        file_inventory = FileInventory(list(files), is_marked, digest, not self.is_private, marker_key, marker_time_ns)
+        file_inventory = FileInventory(list(files), is_marked, digest, not self.is_private)
         is_pooled_root = shard is None and not self.is_private and expected
         is_shared = is_pooled_root and compute_site_digests(files, compute_change_digest) == expected
         return SnapshotListing(
             FileInventory() if is_shared else file_inventory, {entry.path: file for entry, file in files.items()}
         )
-
-    def _identify_marker(self, name: str) -> tuple[str, int]:
-        """Return the marker's fields of `FileInventory`. They are empty without such a file, or without its time."""
-        identities = sorted(identify_markers(self.location, name, self.marker, self.identity.site).values())
-        if not identities or is_placeholder_time(time_ns := identities[0][0]):
-            return "", 0
-        return compute_digest(encode_value(identities))[:12], time_ns
 
 
 def _iterate_schema_paths(files: dict[str, DataFile], names: list[str], settings: DataSettings) -> Iterator[str]:

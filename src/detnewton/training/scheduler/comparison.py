@@ -12,7 +12,7 @@ from detnewton.formats.block_lists import select_regions
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.content_digests import WorkerFingerprints
 from detnewton.formats.fingerprints import get_byte_count
-from detnewton.formats.registrations import RegistrationContext, needs_registration
+from detnewton.formats.registrations import needs_registration
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.training.scheduler.messages import FileInventory, ShardFingerprints, SnapshotFingerprints
 from detnewton.training.scheduler.readers import list_shard_names
@@ -61,9 +61,7 @@ class SnapshotComparison:
             return
         self.revisit_worker(worker)
         self._listing_digests[worker] = file_inventory.digest if file_inventory.is_marked and not is_repeated else ""
-        known, marker = self.file_inventories.get(worker), (file_inventory.marker_key, file_inventory.marker_time_ns)
-        if known and replace(known, marker_key=marker[0], marker_time_ns=marker[1]) == file_inventory:
-            self.file_inventories[worker] = file_inventory
+        if self.file_inventories.get(worker) == file_inventory:
             return
         for name in self._list_held_shards(worker):
             del self._copies[name][worker]
@@ -101,16 +99,6 @@ class SnapshotComparison:
     def record_request(self, request_revision: int) -> None:
         self.registry.record_request(request_revision)
         self._changed_shards.update(self.registry.registrations)
-
-    def update_cycles(self, context: RegistrationContext) -> None:
-        """Take from `context` which files are of other logical times, because a repeated request can accept them."""
-        self.registry.context = replace(
-            self.registry.context,
-            other_cycle_keys=context.other_cycle_keys,
-            earliest_write_times=context.earliest_write_times,
-            requested_cycle=context.requested_cycle,
-        )
-        self._changed_shards.update(self._designated_workers)
 
     def settle_confirmation(self, shard: str, is_confirmed: bool) -> None:
         self.registry.settle_confirmation(shard, is_confirmed)
@@ -279,9 +267,8 @@ class SnapshotComparison:
             report, schema_paths = (reports or {}).get(name, _NO_REPORT), self.schema_paths.get(worker, [])
             inventory = self.file_inventories.get(worker)
             lacks_marker = inventory is not None and not inventory.is_marked
-            marker = (inventory.marker_key, inventory.marker_time_ns) if inventory else ("", 0)
             digest = self.get_listing_digest(worker)
-            copies.append(ShardCopy(worker, files, report, digest, schema_paths, lacks_marker, *marker))
+            copies.append(ShardCopy(worker, files, report, digest, schema_paths, lacks_marker))
         verifier = ShardVerifier(self._shards[name], root_files := self.get_root_files(name), copies, self.catalog)
         if root_files:
             return verifier.verify_root_shard(ChainMap(self.root_hashes, self._root_failures))

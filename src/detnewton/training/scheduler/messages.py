@@ -24,9 +24,6 @@ class FileInventory(msgspec.Struct, frozen=True, array_like=True):
     digest: str = ""
     is_root_path: bool = False
     """The worker has no data directory, so its files are the root's if they have the leader's change times."""
-    marker_key: str = ""
-    marker_time_ns: int = 0
-    """A digest of the marker's identity, and its modification time. Only a designated worker reports them."""
 
 
 class Inventory(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag=True):

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
-from detnewton.formats.file_summaries import is_rewritten_in_later_cycle, is_written_before
 from detnewton.formats.fingerprints import get_byte_count
 from detnewton.formats.registrations import (
     RegistrationContext,
@@ -27,12 +26,6 @@ StandbyQuery = Callable[[Set[str]], bool | None]
 def compute_file_key(file: FileEntry) -> str:
     """Return a short digest of the file's version. Unlike a listing's digest, it survives a change of permissions."""
     return compute_digest(encode_value((file.path, file.byte_count, file.version)))[:12]
-
-
-def find_write_time(files: list[FileEntry], marker_time_ns: int) -> int:
-    """Return `ShardRegistration.write_time_ns`. Only a local file's version is its modification time."""
-    times_ns = (int(file.version) for file in files if file.change_time_ns and file.version.isdecimal())
-    return min(max(times_ns, default=marker_time_ns), 2**63 - 1)
 
 
 class ShardRegistry:
@@ -54,10 +47,6 @@ class ShardRegistry:
         """If so, the row counts show any move or deletion."""
         self._catalog = catalog
         self._stored = stored
-        self._first_cycle = context.requested_cycle if context.first_revision == context.request_revision else None
-        """That of the request which precedes every listing of this attempt."""
-        self._inherited_shards = frozenset(shards)
-        """Those whose registration may precede that request."""
         self._unlisted_shards = set(stored.unconfirmed_shards)
         """Unconfirmed, and not listed in this attempt since."""
         self._replaced_shards: set[str] = set()
@@ -69,38 +58,6 @@ class ShardRegistry:
             return None
         item = self.registrations.get(shard)
         return item if item and item.confirmed_revision >= self.context.request_revision else None
-
-    def describe_other_cycle_file(
-        self, shard: str, files: list[FileEntry], listing_digest: str, marker_key: str, marker_time_ns: int
-    ) -> str | None:
-        """Name one of `files`, or their marker, if it belongs to another logical time of the snapshot's name."""
-        snapshot = self._catalog.snapshot
-        keys = self.context.other_cycle_keys.get(snapshot, {}).get(shard, frozenset())
-        for file in files if keys else ():
-            if listing_digest in keys or compute_file_key(file) in keys:
-                return f"the file {file.path}"
-        is_early = is_written_before(marker_time_ns, self.context.earliest_write_times.get(snapshot, 0))
-        return "the marker" if is_early or marker_key in keys else None
-
-    def is_next_cycle(self, shard: str, write_time_ns: int, files: list[FileEntry]) -> bool:
-        """Return whether files of `write_time_ns` are no correction. A request after the rewrite declares it one.
-
-        A shard without a registration is compared with the newest `write_time_ns` of the other shards.
-        A copy can keep the modification times of `files`, so their change times show when they arrived. A rename of
-        their directory keeps both, so they also arrived later if the shard was first registered after the request.
-        """
-        cycle, old = self.context.requested_cycle, self.registrations.get(shard)
-        if not (cycle and cycle.snapshot == self._catalog.snapshot):
-            return False
-        arrival_time_ns = max([write_time_ns, *(file.change_time_ns for file in files)])
-        is_registered_later = old is not None and cycle == self._first_cycle and shard not in self._inherited_shards
-        if not (is_registered_later or arrival_time_ns / 1e9 > cycle.requested_at):
-            return False
-        compared = [old] if old else self.registrations.values()
-        recorded_time_ns = max((item.write_time_ns for item in compared), default=0)
-        return is_rewritten_in_later_cycle(
-            cycle.pattern, cycle.snapshot, cycle.logical_time, recorded_time_ns, write_time_ns
-        )
 
     def record_listing(
         self, shard: str, files: list[FileEntry], listing: ShardRegistration, has_standby_copy: StandbyQuery
@@ -137,7 +94,6 @@ class ShardRegistry:
             may_have_moved_rows=bool(old and lost_paths and old.may_have_moved_rows),
             released_fingerprints=released,
             released_revision=released_revision,
-            write_time_ns=max(listing.write_time_ns, old.write_time_ns if old else 0),
         )
         # The rows of an unconfirmed shard may have been in another one meanwhile, even if they have returned.
         is_changed = expected != new.fingerprints or not (is_same_listing or self._is_confirmed(shard))

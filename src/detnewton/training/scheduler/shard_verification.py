@@ -15,7 +15,7 @@ from detnewton.formats.fingerprints import SAMPLED_PREFIX, get_byte_count, has_s
 from detnewton.formats.registrations import ShardRegistration, needs_registration
 from detnewton.formats.splits import FileEntry, ShardExpectation
 from detnewton.training.scheduler.messages import ShardFingerprints
-from detnewton.training.scheduler.registry import ShardRegistry, find_write_time
+from detnewton.training.scheduler.registry import ShardRegistry
 from detnewton.training.scheduler.workers import Worker
 
 _MANIFEST_REMEDY = "run `detnewton manifest --write` and put that _manifest.json in the replicas' snapshots.root"
@@ -42,9 +42,6 @@ class ShardCopy(NamedTuple):
     """Those of its inventory, if this is the newest snapshot."""
     lacks_marker: bool
     """The worker has listed its disk, and found no marker."""
-    marker_key: str = ""
-    marker_time_ns: int = 0
-    """As in `FileInventory`."""
 
 
 @dataclass
@@ -140,35 +137,19 @@ class ShardVerifier:
         verification, name = self._verification, self._shard.shard
         designated = next((copy for copy in self._copies if copy.worker.is_designated), None)
         is_listed = bool(designated and designated.listing_digest and designated.worker not in verification.rejections)
-        old_file = designated and registry.describe_other_cycle_file(
-            name, designated.files, designated.listing_digest, designated.marker_key, designated.marker_time_ns
-        )
-        write_time_ns = find_write_time(designated.files, designated.marker_time_ns) if designated else 0
-        if designated and registry.is_next_cycle(name, write_time_ns, designated.files):
-            cause = (
-                f"shard {name!r} was rewritten on worker {designated.worker.name!r} after its snapshot name's next "
-                "period began; if that is a correction, submit the retrain again"
-            )
-            is_listed, verification.rejections[designated.worker] = False, dict.fromkeys(designated.files, cause)
 
         def has_standby_copy(paths: Set[str]) -> bool | None:
             if any(file.path in paths for copy in self._copies if copy.worker.is_connected for file in copy.files):
                 return True
             return None if is_standby_unlisted() else False
 
-        if designated and is_listed and not old_file:
+        if designated and is_listed:
             listing = ShardRegistration(designated.worker.name, designated.listing_digest, designated.report.files)
-            listing = replace(listing, marker_key=designated.marker_key, write_time_ns=write_time_ns)
             registry.record_listing(name, designated.files, listing, has_standby_copy)
         if registration := registry.get_registration(name):
             verification.expected_fingerprints, verification.lister = registration.fingerprints, registration.worker
             if not registry.has_exact_sizes:
-                self._reject_deleted_files(registration, designated, is_listed and not old_file)
-        elif designated and old_file:
-            self._reject_open_copies(
-                f"shard {name!r}: worker {designated.worker.name!r} still has {old_file} of another due time "
-                "or logical_time; to train on it anyway, set allow_older (--allow-older)"
-            )
+                self._reject_deleted_files(registration, designated, is_listed)
         elif name in registry.expired_shards:
             self._reject_unconfirmed_shard(registry.registrations[name], designated)
         elif self._shard.is_upper_bound and not self._manifest:

@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.config.deployment import DeploymentConfig, reserve_columns
 from detnewton.control.order import parse_snapshot
-from detnewton.control.recurring_names import describe_other_cycle
 from detnewton.control.snapshots import find_verdict
 from detnewton.control.state import (
     Attempt,
@@ -101,7 +100,7 @@ def identify_files(listing: WindowListing, verdicts: Mapping[str, ValidationResu
             for name, snapshot in listing.reusable_snapshots.items()
             if name != newest.catalog.snapshot
         },
-        file_summaries=listing.file_summaries,
+        stated_time=newest.catalog.stated_time,
         skipped_snapshots={name: cause[:MAX_CAUSE_LENGTH] for name, cause in causes.items()},
         suspended_sites=listing.spec.suspended_sites,
         site_keys={site: digest[:16] for site, digest in site_digests.items()} if any(site_digests) else {},
@@ -230,7 +229,6 @@ class WindowLister:
         overrides = (item.schedule.override for item in state.models.values())
         markers = self._config.list_markers() | {override.marker for override in overrides if override}
         judge = partial(find_verdict, model, verdicts, spec.settings)
-        check_cycle = partial(describe_other_cycle, model, request.pattern, time.time())
         cached = self._catalogs.get_snapshots(spec, marker)
         timeout_seconds = self.durations.compute_timeout(spec, trusts_cache, LISTING_TIMEOUT_SECONDS)
         listing: WindowListing
@@ -246,7 +244,7 @@ class WindowLister:
                     async with self._delegator.check_snapshots(location, checked) as has_same_files:
                         arguments = config, spec, marker, judge, cached, trusts_cache, markers, has_same_files
                         list_files = partial(
-                            list_window, *arguments, table_version, request.files, list(model.snapshots), check_cycle
+                            list_window, *arguments, table_version, request.files, list(model.snapshots)
                         )
                         listing = await run_in_daemon_thread(
                             self.durations.measure_listing, spec, trusts_cache, list_files

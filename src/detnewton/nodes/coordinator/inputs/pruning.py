@@ -32,9 +32,7 @@ def prune_snapshot(location: DataLocation, snapshot: Snapshot, settings: DataSet
             return snapshot
         shards = _select_shards(snapshot, settings, set(map(fold_name, table.schema.names)))
     digest = compute_digest(encode_value((catalog.digest, settings.where)))[:32]
-    entries, listed = _list_entries(shards), snapshot.files
-    times_ns = dict(zip((entry.path for entry in listed.entries), listed.modification_times_ns, strict=False))
-    files = FileListing(entries, modification_times_ns=[times_ns[entry.path] for entry in entries if times_ns])
+    files = FileListing(_list_entries(shards))
     return Snapshot(replace(catalog, shards=shards, digest=digest), files, b"", snapshot.is_marked, "")
 
 

@@ -1,6 +1,5 @@
 """What one snapshot consists of, and the evidence that this is all of it. Every function blocks."""
 
-import dataclasses
 import hashlib
 import math
 import re
@@ -30,11 +29,11 @@ from detnewton.datasets.manifest import (
     read_manifest_file,
     separate_block_lists,
 )
-from detnewton.datasets.markers import identify_markers
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import encode_array, encode_array_header, encode_value
 from detnewton.formats.fingerprints import SHARD_PREFIX
+from detnewton.formats.registrations import needs_registration
 from detnewton.formats.settings import DataSettings, ManifestEntry, TrainingSettings
 from detnewton.formats.snapshot_pattern import parse_logical_time
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
@@ -71,8 +70,6 @@ class FileListing:
     """The earliest modification time."""
     suspended_shards: frozenset[str] | None = None
     """Those of which `entries` omits a file of a suspended site. None if no site is, or in a restored listing."""
-    modification_times_ns: Sequence[int] = ()
-    """Of each of `entries`. Empty in a restored listing, and if the request names the files."""
 
 
 @dataclass(frozen=True)
@@ -85,8 +82,6 @@ class Snapshot:
     is_marked: bool
     manifest_digest: str
     """Of the sent manifest, or of the content of the stored ones."""
-    marker_identities: Mapping[str, tuple[int, int, str]] = dataclasses.field(default_factory=dict)
-    """If the name can recur: the modification time, size and version of each root's marker, by the root's prefix."""
 
 
 def compute_snapshots_digest(identities: Sequence[bytes]) -> str:
@@ -166,7 +161,6 @@ class SnapshotInspector:
         is_marked = self.has_marker(name)
         if self._marker and not is_marked:
             raise IncompleteSnapshotError(f"snapshot {name!r} has no {self._marker} file yet")
-        marker_identities = self._identify_markers(name) if is_marked else {}
         manifest_files = {} if sent_manifest else self._read_manifest_files(name)
         # A site's manifest says nothing about another site's shards.
         has_whole_manifest = sent_manifest or len(manifest_files) == len(self.location.get_snapshot_uris(name))
@@ -182,8 +176,7 @@ class SnapshotInspector:
         manifest_digest = _compute_manifest_digest(sent_manifest, manifest_files)
         known = self._known.get(name)
         if known and (known.manifest_digest, known.is_marked, known.files) == (manifest_digest, is_marked, files):
-            is_same = known.marker_identities == marker_identities
-            return known if is_same else dataclasses.replace(known, marker_identities=marker_identities)
+            return known
         stored_manifest = _decode_manifests(manifest_files, None if config.trust_listing else self._settings)
         entries, manifest = files.entries, sent_manifest or stored_manifest
         if is_marked and not (entries or manifest or config.shards):
@@ -198,8 +191,10 @@ class SnapshotInspector:
         if config.trust_listing:
             _check_listed_shards(name, shards)
         shards = self._omit_other_weights(shards, manifest_files)
-        snapshot = _build_snapshot(name, files, shards, stored_manifest, sent_manifest, is_marked, manifest_digest)
-        return dataclasses.replace(snapshot, marker_identities=marker_identities)
+        stated_time = self._find_stated_time(name, manifest_files, stored_manifest, shards)
+        return _build_snapshot(
+            name, files, shards, stored_manifest, sent_manifest, is_marked, manifest_digest, stated_time
+        )
 
     def list_snapshot(self, name: str) -> Snapshot:
         """Take the files present for the whole snapshot. Raise `InputError` if it evidently has others."""
@@ -215,7 +210,9 @@ class SnapshotInspector:
             raise InputError(cause)
         shards = self._build_expectations(files.entries, manifest)
         _check_listed_shards(name, shards)
-        return _build_snapshot(name, files, self._omit_other_weights(shards, manifest_files), manifest)
+        stated_time = self._find_stated_time(name, manifest_files, manifest, shards)
+        shards = self._omit_other_weights(shards, manifest_files)
+        return _build_snapshot(name, files, shards, manifest, stated_time=stated_time)
 
     def has_marker(self, name: str) -> bool:
         return has_marker(self.location, name, self._marker or SUCCESS_MARKER)
@@ -225,8 +222,6 @@ class SnapshotInspector:
         name = snapshot.catalog.snapshot
         if self.has_marker(name) != snapshot.is_marked:
             return False
-        if snapshot.is_marked and self._identify_markers(name) != snapshot.marker_identities:
-            return False
         return _compute_manifest_digest((), self._read_manifest_files(name)) == snapshot.manifest_digest
 
     def assume_files(self, name: str, entries: Sequence[FileEntry]) -> None:
@@ -235,10 +230,25 @@ class SnapshotInspector:
         fields = ((item.path, item.byte_count, int(item.version) if is_local else item.version) for item in entries)
         self._listings[name] = FileListing(entries, encode_array(fields))
 
-    def _identify_markers(self, name: str) -> dict[str, tuple[int, int, str]]:
-        if parse_logical_time(self._pattern, name) is not None:
-            return {}
-        return identify_markers(self.location, name, self._marker or SUCCESS_MARKER)
+    def _find_stated_time(
+        self,
+        name: str,
+        manifest_files: Mapping[str, ManifestFile],
+        manifest: Sequence[ManifestEntry],
+        shards: Sequence[ShardExpectation],
+    ) -> int | None:
+        """Return `Catalog.stated_time`. Raise `IncompleteSnapshotError` unless it applies to all of `shards`."""
+        if not manifest_files or parse_logical_time(self._pattern, name) is not None:
+            return None
+        times = {
+            prefix.removesuffix("/"): manifest_files[prefix].decode_time() if prefix in manifest_files else None
+            for prefix in self.location.get_snapshot_uris(name)
+        }
+        if len(set(times.values())) > 1:
+            raise IncompleteSnapshotError(f"the manifests of snapshot {name!r} state different times: {times}")
+        if (time := next(iter(times.values()))) is not None:
+            _check_described_files(name, {entry.shard for entry in manifest}, shards)
+        return time
 
     def _omit_other_weights(
         self, shards: list[ShardExpectation], manifest_files: Mapping[str, ManifestFile]
@@ -260,9 +270,8 @@ class SnapshotInspector:
                 (entry.path, entry.byte_count, file.modification_time_ns if is_local else entry.version)
                 for entry, file in files.items()
             )
-            times_ns = [file.modification_time_ns or 0 for file in files.values()]
-            start_time_ns = min(times_ns, default=math.inf)
-            self._listings[name] = FileListing(list(files), identities, start_time_ns, suspended_shards, times_ns)
+            start_time_ns = min((file.modification_time_ns or 0 for file in files.values()), default=math.inf)
+            self._listings[name] = FileListing(list(files), identities, start_time_ns, suspended_shards)
             if (known := self._known.get(name)) and known.files == self._listings[name]:
                 self._listings[name] = known.files  # Freeing a whole window's duplicates at once would hold the GIL.
         return self._listings[name]
@@ -450,6 +459,22 @@ def _check_listed_shards(name: str, shards: Sequence[ShardExpectation]) -> None:
         )
 
 
+def _check_described_files(name: str, stated_shards: set[str], shards: Sequence[ShardExpectation]) -> None:
+    """Raise `IncompleteSnapshotError` if a manifest with a time omits a file, which may then be of another time."""
+    subject = f"the {MANIFEST_FILE_NAME} of snapshot {name!r} states a time, but"
+    remedy = "rebuild it with `detnewton manifest --write --time`"
+    for shard in shards:
+        if shard.shard not in stated_shards:
+            raise IncompleteSnapshotError(f"{subject} omits the shard {shard.shard!r}; delete that, or {remedy}")
+        if needs_registration(shard):
+            raise IncompleteSnapshotError(
+                f"{subject} no hashes for the shard {shard.shard!r}, which the root lacks; write that, or {remedy}"
+            )
+        for file in shard.files or ():
+            if shard.file_fingerprints and file.path not in shard.file_fingerprints:
+                raise IncompleteSnapshotError(f"{subject} omits the file {file.path}; delete that, or {remedy}")
+
+
 def _attach_fingerprints(shard: ShardExpectation) -> ShardExpectation:
     """Give the listed files the fingerprints that a reader of the root must verify.
 
@@ -474,10 +499,11 @@ def _build_snapshot(
     sent_manifest: Sequence[ManifestEntry] = (),
     is_marked: bool = False,
     manifest_digest: str = "",
+    stated_time: int | None = None,
 ) -> Snapshot:
     prefix = encode_array_header(4) + encode_value(name) + encode_array(shard.shard for shard in shards)
     stored_manifest, block_lists = separate_block_lists(stored_manifest)
-    suffix = encode_array(stored_manifest)
+    suffix = encode_array(stored_manifest) + (b"" if stated_time is None else encode_value(stated_time))
     identity = b"".join([prefix, files.identities, suffix])
     digest = compute_snapshots_digest([identity, encode_array(sent_manifest)] if sent_manifest else [identity])
     catalog = Catalog(
@@ -487,5 +513,6 @@ def _build_snapshot(
         site_digests=compute_site_digests(files.entries),
         change_digests=compute_site_digests(files.entries, compute_change_digest),
         block_lists=block_lists,
+        stated_time=stated_time,
     )
     return Snapshot(catalog, files, identity, is_marked, manifest_digest)

@@ -40,15 +40,6 @@ async def read_stored_round(log: VersionLog, request: TrainingRequest) -> Stored
     return None
 
 
-def list_stored_files(stored: StoredRound, request: TrainingRequest) -> list[FileEntry]:
-    """Return the files of the round's newest snapshot, or none unless that is the snapshot of `request`."""
-    checkpoint, name = stored.checkpoint, request.snapshot.name
-    if checkpoint.snapshots[:1] != [name] or not checkpoint.table_digests:
-        return []
-    blob = stored.table_blobs[checkpoint.table_digests[0]]
-    return _list_files(SnapshotTable.decode_blob(name, blob, request.settings.weight is not None))
-
-
 def _list_files(table: SnapshotTable) -> list[FileEntry]:
     splits = (record.split for record in table.records if record.split and record.split.part == 0)
     files = (replace(file, fingerprint="") if file.fingerprint else file for split in splits for file in split.files)

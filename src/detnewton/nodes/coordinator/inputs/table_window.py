@@ -220,6 +220,4 @@ def resolve_partition(
         table_version=log.version,
         has_declared_files=True,
     )
-    write_times = {file.path: file.write_time for file in files}
-    times_ns = [round(write_times[entry.path] * 1e9) for entry in entries]
-    return Snapshot(catalog, FileListing(entries, modification_times_ns=times_ns), b"", True, "")
+    return Snapshot(catalog, FileListing(entries), b"", True, "")

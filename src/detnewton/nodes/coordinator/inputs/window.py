@@ -9,12 +9,13 @@ from itertools import islice, takewhile
 from msgspec.structs import replace
 
 from detnewton.config.coordinator import SnapshotSettings
+from detnewton.control.order import normalize_time
+from detnewton.control.stated_times import RECURRING_NAME_REMEDY
 from detnewton.datasets.listing import DataLocation, awaits_unidentified_job
 from detnewton.datasets.snapshots import check_remote_ancestors
 from detnewton.datasets.table_logs.roots import open_table_log
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
-from detnewton.formats.file_summaries import FileSummary, summarize_files
 from detnewton.formats.pattern_derivation import derive_pattern
 from detnewton.formats.settings import RetrainSpec
 from detnewton.formats.snapshot_pattern import find_period_start, format_snapshot_name, is_wrapping, parse_logical_time
@@ -43,7 +44,7 @@ from detnewton.nodes.coordinator.inputs.table_window import (
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.readers.errors import DataUnavailableError
 from detnewton.readers.names import SUCCESS_MARKER
-from detnewton.validation.ledger import ValidationResult, compute_snapshot_key, has_content_key
+from detnewton.validation.ledger import ValidationResult
 
 REMOTE_THREAD_COUNT = 8
 """Local directories are listed by one thread: more would only contend for the GIL, also with the event loop."""
@@ -52,8 +53,6 @@ LOOKBACK_FACTOR = 2
 
 ValidationResultFinder = Callable[[Catalog], ValidationResult | None]
 """Returns the verdict on an unfit snapshot, or None. It is called outside the event loop."""
-CycleChecker = Callable[[str, int, str, Mapping[str, FileSummary]], str | None]
-"""`describe_other_cycle` for the model's record."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -72,8 +71,6 @@ class WindowListing:
     """The cause for each older snapshot that was skipped."""
     reusable_snapshots: dict[str, Snapshot]
     """The `cached_snapshots` for a later window with the same marker and weight column."""
-    file_summaries: dict[str, dict[str, FileSummary]]
-    """By name and site, for each of `snapshots`. Empty unless the names can recur."""
     has_cached_snapshots: bool
     finished_at: float
     """Monotonic time."""
@@ -91,7 +88,6 @@ def list_window(
     table_version: str | None = None,
     named_paths: Sequence[str] = (),
     recorded_names: Sequence[str] = (),
-    describe_other_cycle: CycleChecker = lambda *_: None,
 ) -> WindowListing:
     """List the newest snapshot, and the older ones. With `trusts_cache`, those in `cached_snapshots` are not listed.
 
@@ -103,10 +99,8 @@ def list_window(
     if window_size > 1 and not config.has_root:
         raise InputError(f"window={window_size} needs snapshots.root, in which to find the older snapshots")
     pattern = spec.snapshot_pattern or derive_pattern(spec.snapshot) or ""
-    can_recur = config.has_root and parse_logical_time(pattern, spec.snapshot) is None
-    if can_recur:  # A restored listing has no modification times.
-        cached_snapshots = {name: item for name, item in cached_snapshots.items() if item.files.modification_times_ns}
-    cached_names = cached_snapshots.keys() - {spec.snapshot} if trusts_cache else set()
+    can_recur = parse_logical_time(pattern, spec.snapshot) is None
+    cached_names = cached_snapshots.keys() - {spec.snapshot} if trusts_cache and not can_recur else set()
     inspector = SnapshotInspector(
         config,
         spec.settings.get_data_settings(),
@@ -178,7 +172,6 @@ def list_window(
     trusts_older = window_size > 1 and config.trust_listing and not log and not inspector.has_marker(spec.snapshot)
     reusable = {} if spec.manifest or named or config.trust_listing else {spec.snapshot: newest}
     unreplaced_names: set[str] = set()
-    summaries: dict[str, dict[str, FileSummary]] = {}
 
     def prune_files(snapshot: Snapshot) -> Snapshot:
         """A request's manifest is the coverage denominator as a whole."""
@@ -210,14 +203,9 @@ def list_window(
             raise
         if newest.files.entries and not snapshot.files.entries:
             return f"snapshot {name!r} has no data file"
+        if can_recur and (cause := _describe_other_time(snapshot.catalog, pattern, logical_times[name])):
+            return cause
         reusable[name] = snapshot
-        if can_recur:
-            logical_time, selected = find_period_start(pattern, logical_times[name]), prune_files(snapshot)
-            summaries[name] = _summarize_snapshot(selected, snapshot.marker_identities, logical_time)
-            key = compute_snapshot_key(snapshot.catalog, spec.settings)
-            is_identified = snapshot.files.entries or has_content_key(snapshot.catalog)
-            if is_identified and (cause := describe_other_cycle(name, logical_time, key, summaries[name])):
-                return cause
         if (verdict := find_verdict(snapshot.catalog)) and not verdict.is_replaced:
             unreplaced_names.add(name)
         return verdict.cause if verdict else None
@@ -239,10 +227,6 @@ def list_window(
                 skipped[name] = cause
 
     snapshots = list(map_in_threads(prune_files, [newest, *older], thread_count))
-    if can_recur and spec.logical_time is not None:
-        # A request's manifest declares the snapshot complete, whatever the age of its marker.
-        markers = {} if spec.manifest and not spec.settings.label_marker else newest.marker_identities
-        summaries[spec.snapshot] = _summarize_snapshot(snapshots[0], markers, spec.logical_time)
     return WindowListing(
         spec=spec,
         snapshots=snapshots,
@@ -252,27 +236,19 @@ def list_window(
         logical_times=logical_times,
         skipped_snapshots=skipped | unlisted,
         reusable_snapshots=reusable,
-        file_summaries={name: item for name, item in summaries.items() if item and name not in skipped},
         has_cached_snapshots=not cached_names.isdisjoint(reusable),
         finished_at=time.monotonic(),
     )
 
 
-def _summarize_snapshot(
-    snapshot: Snapshot, marker_identities: Mapping[str, tuple[int, int, str]], logical_time: int
-) -> dict[str, FileSummary]:
-    """A site's summary identifies the marker of its root too, because an earlier cycle's declares nothing final."""
-    files = zip(snapshot.files.entries, snapshot.files.modification_times_ns, strict=False)
-    summaries = summarize_files(logical_time, files)
-    if not snapshot.files.entries and has_content_key(snapshot.catalog):
-        # No worker registers files that a manifest identifies, so they count as one that precedes their marker.
-        keys = (int(snapshot.catalog.digest[:8], 16),)
-        for prefix, (time_ns, *_) in marker_identities.items():
-            summaries[prefix.removesuffix("/")] = FileSummary(logical_time, 0, time_ns, keys)
-    for site, summary in summaries.items():
-        if identity := marker_identities.get(f"{site}/", marker_identities.get("")):
-            summaries[site] = summary.attach_marker(*identity)
-    return summaries
+def _describe_other_time(catalog: Catalog, pattern: str, unix_time: int) -> str | None:
+    """Return the cause for skipping an older snapshot, unless its manifest states the period of `unix_time`."""
+    name, period_start = catalog.snapshot, find_period_start(pattern, unix_time)
+    if catalog.stated_time is None:
+        return f"the name {name!r} recurs, and no manifest states its time"
+    if normalize_time(pattern, name, catalog.stated_time) != period_start:
+        return f"the manifest of snapshot {name!r} states the time {catalog.stated_time}, expected {period_start}"
+    return None
 
 
 def _iterate_older_snapshots(
@@ -289,7 +265,10 @@ def _iterate_older_snapshots(
     elif not is_wrapping(pattern):
         cause = f"{spec.snapshot!r} does not match the pattern {pattern!r}"
     elif spec.logical_time is None or format_snapshot_name(pattern, spec.logical_time) != spec.snapshot:
-        cause = f"those of {pattern!r} recur, and no logical_time (--logical-time) in {spec.snapshot!r} is given"
+        raise InputError(
+            f"window={spec.settings.window} needs the order of the snapshots' names, but those of {pattern!r} recur, "
+            f"and neither a manifest nor --logical-time gives a time in {spec.snapshot!r}; {RECURRING_NAME_REMEDY}"
+        )
     else:
         return iterate_cycle(location, pattern, spec.logical_time, on_unlisted)
     raise InputError(

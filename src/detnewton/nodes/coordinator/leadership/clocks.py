@@ -1,6 +1,5 @@
-"""Compares this replica's clock with its peers', because one clock cannot show whether it is wrong, or was earlier."""
+"""Compares this replica's clock with its peers', because one clock cannot show whether it is wrong."""
 
-import math
 import time
 from collections.abc import Mapping
 
@@ -25,35 +24,11 @@ class PeerClocks:
         self._replica_count = 1
         self._epochs: list[float] = []
         """For each peer that has answered: its Unix time at the local monotonic time 0."""
-        self._worker_start_times: list[tuple[float, float]] = []
-        self._own_epoch = self._reading_time = self._setback_time = -math.inf
-        """`_setback_time` is the last monotonic `_reading_time` before the local clock was last set back."""
 
     def record_epochs(self, epochs: Mapping[str, float | None]) -> None:
         """`epochs` has every peer, with None for one that has not answered."""
         self._replica_count = len(epochs) + 1
         self._epochs = [epoch for epoch in epochs.values() if epoch is not None]
-
-    def record_workers(self, start_times: list[tuple[float, float]]) -> None:
-        """`start_times` has each worker's by the local monotonic clock, and by its own wall clock."""
-        self._worker_start_times = start_times
-        self._read_own_epoch()
-
-    def is_setback_confirmed(self, tolerance_seconds: float) -> bool:
-        """Return whether the local clock has been set back to that of most workers that started before that.
-
-        A later one may be on this machine, and so share a clock that is now behind.
-        """
-        own_epoch = self._read_own_epoch()
-        epochs = [unix_time - start for start, unix_time in self._worker_start_times if start < self._setback_time]
-        return 2 * sum(abs(epoch - own_epoch) <= tolerance_seconds for epoch in epochs) > len(epochs)
-
-    def _read_own_epoch(self) -> float:
-        own_epoch = time.time() - time.monotonic()
-        if own_epoch < self._own_epoch - MIN_CLOCK_TOLERANCE_SECONDS:
-            self._setback_time = self._reading_time
-        self._own_epoch, self._reading_time = own_epoch, time.monotonic()
-        return own_epoch
 
     def find_offset(self, tolerance_seconds: float) -> float | None:
         """Return the seconds by which the local clock is ahead of a majority that agrees within `tolerance_seconds`.

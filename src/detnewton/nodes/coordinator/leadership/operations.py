@@ -5,22 +5,28 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from detnewton.api import ErrorCode
+from detnewton.api import ErrorCode, RetrainRequest
 from detnewton.control.commands import (
     CancelRetrain,
     ConfirmVersion,
     Listing,
     OperatorDecision,
     PublishVersion,
+    SetSchedule,
     SubmitRetrain,
 )
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
-from detnewton.control.state import FileSet, Retrain
+from detnewton.control.order import parse_snapshot, resolve_snapshot
+from detnewton.control.schedule import compute_due_time, list_schedules, name_due_snapshot
+from detnewton.control.state import FileSet, Retrain, SnapshotId
+from detnewton.control.stated_times import RECURRING_NAME_REMEDY
 from detnewton.control.transitions import check_minimum_revision
 from detnewton.formats.reports import RetrainState
+from detnewton.formats.snapshot_pattern import is_wrapping
 from detnewton.nodes.coordinator.inputs.listing import identify_files
-from detnewton.nodes.coordinator.inputs.snapshots import FirstSnapshotAbsentError
+from detnewton.nodes.coordinator.inputs.snapshots import FirstSnapshotAbsentError, create_location
+from detnewton.nodes.coordinator.inputs.stated_times import read_snapshot_metadata
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.nodes.coordinator.reporting.retrain_lookup import (
     find_retrain,
@@ -31,6 +37,34 @@ from detnewton.readers.errors import DataUnavailableError
 from detnewton.readers.names import SUCCESS_MARKER
 from detnewton.storage.errors import HistoryUnavailableError
 from detnewton.storage.log.entry import Channel, Entry
+
+
+async def resolve_request_snapshot(term: LeaderTerm, body: RetrainRequest) -> tuple[SnapshotId, str]:
+    """Return the snapshot and its pattern. If neither the request nor the name gives a time, a manifest's applies."""
+    model = term.state.get_model(body.model)
+    patterns = [schedule.snapshot_pattern for schedule in list_schedules(term.config, model, body.model)]
+    snapshot, pattern = resolve_snapshot(model, body.snapshot, patterns, body.snapshot_pattern, body.logical_time)
+    has_time = body.logical_time is not None or parse_snapshot(pattern, body.snapshot).time is not None
+    if has_time or body.manifest or body.files or not term.config.snapshots.has_root:
+        return snapshot, pattern
+    location = create_location(term.config.snapshots, suspended_sites=term.state.suspended_sites)
+    metadata = await read_snapshot_metadata(location, body.snapshot, SUCCESS_MARKER)
+    return resolve_snapshot(model, body.snapshot, patterns, body.snapshot_pattern, metadata.stated_time)
+
+
+async def set_schedule(term: LeaderTerm, command: SetSchedule) -> None:
+    """Refuse a schedule of names that recur if the snapshot that is due now is complete, and states no time."""
+    settings = command.settings or term.config.get_schedule(command.model)
+    pattern = settings.snapshot_pattern
+    if settings.enabled and pattern and is_wrapping(pattern) and term.config.snapshots.has_root:
+        snapshot = name_due_snapshot(settings, compute_due_time(settings, time.time()))
+        assert snapshot is not None
+        location = create_location(term.config.snapshots, suspended_sites=term.state.suspended_sites)
+        metadata = await read_snapshot_metadata(location, snapshot.name, settings.marker or SUCCESS_MARKER)
+        if metadata.is_marked and metadata.stated_time is None:
+            cause = f"the names of snapshot_pattern {pattern!r} recur, and {snapshot.name!r} states no time"
+            raise ApiError(ErrorCode.CONFLICT, f"{cause}; {RECURRING_NAME_REMEDY}")
+    await term.execute_command(command)
 
 
 async def submit_retrain(term: LeaderTerm, command: SubmitRetrain) -> str:

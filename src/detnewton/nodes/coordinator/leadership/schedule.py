@@ -100,13 +100,13 @@ class ScheduleRunner:
     async def run_step(self, settings: ScheduleSettings, now: float) -> None:
         term, name, next_due_time = self._term, self._model_name, compute_due_time(settings, now, 1)
         settings = replace(settings, marker=term.config.get_training(name).label_marker or settings.marker)
-        confirmed_time = self._check_clock(settings, now)
+        self._check_clock(settings)
         try:
             if (next_snapshot := schedule.name_due_snapshot(settings, next_due_time)) is None:
                 await self._discover_snapshot(settings, now)
             if due := schedule.find_due_retrain(term.state, term.config, name, self._discovery, now):
                 listing = await observe_listing(term, due.request)
-                listed = DueListing(due.request.compute_id(), listing, self._discovery, now, confirmed_time)
+                listed = DueListing(due.request.compute_id(), listing, self._discovery, now)
                 await term.execute_plan(Observations(due_listings={name: listed}), (name, True))
                 if term.state.get_model(name).schedule.last_retrain_id == listed.retrain_id:
                     fields = {"retrain": listed.retrain_id, "snapshot": due.request.snapshot.name}
@@ -126,16 +126,14 @@ class ScheduleRunner:
                 logger.warning("the schedule cannot proceed", extra={"model": name, "reason": repr(error)})
             self._problems[name] = problem
 
-    def _check_clock(self, settings: ScheduleSettings, now: float) -> float | None:
-        """Return `FireSchedule.confirmed_time`. Raise `TermEndedError` if a majority has another time than `now`."""
+    def _check_clock(self, settings: ScheduleSettings) -> None:
+        """Raise `TermEndedError` if a majority has another time than this replica."""
         tolerance_seconds = compute_clock_tolerance(settings)
         if offset_seconds := self._term.peer_clocks.find_offset(tolerance_seconds):
             raise TermEndedError(
                 f"this replica's clock is {abs(offset_seconds):.0f} s {'ahead of' if offset_seconds > 0 else 'behind'} "
                 f"those of a majority, so it cannot run the schedule of model {self._model_name!r}; synchronize it"
             )
-        is_confirmed = offset_seconds is not None or self._term.peer_clocks.is_setback_confirmed(tolerance_seconds)
-        return now + tolerance_seconds if is_confirmed else None
 
     def _is_preload_due(self, settings: ScheduleSettings, now: float) -> bool:
         remaining_seconds = compute_due_time(settings, now, 1) - now

@@ -5,17 +5,15 @@ import time
 from msgspec.structs import replace
 
 from detnewton.config.deployment import DeploymentConfig
-from detnewton.control.attempts import is_in_service
 from detnewton.control.commands import FailAttempt, RestoreCluster
 from detnewton.control.documents import StateDecoder, encode_changes
 from detnewton.control.draft import StateDraft
 from detnewton.control.state import ClusterState
+from detnewton.control.stated_times import pause_recurring_schedules
 from detnewton.control.transitions import apply_command
 from detnewton.formats.reports import Outcome, RetrainState
 from detnewton.legacy.importer import delete_legacy_keys, import_state
-from detnewton.legacy.published_files import list_unsummarized_attempts, record_summaries
 from detnewton.legacy.release_0_5 import upgrade_state
-from detnewton.nodes.coordinator.inputs.stored_window import list_stored_files, read_stored_round
 from detnewton.nodes.coordinator.reporting.retrain_lookup import read_trained_version
 from detnewton.storage.consensus.store import Condition, Store
 from detnewton.storage.log.entry import Channel
@@ -35,19 +33,14 @@ async def load_state(
         entries = (log.get_channel(Channel.PUBLISHED, name) for name in (head.models if head else ()))
         published = {entry.version: await read_trained_version(log, entry) for entry in entries if entry}
         state = apply_command(state, RestoreCluster(log.cluster_id, published), config, time.time())
-    state = await _summarize_published_files(_fail_invalid_retrains(state, config), log, config)
+    state = _fail_invalid_retrains(state, config)
+    draft = StateDraft(state, config, time.time())
+    pause_recurring_schedules(draft)
+    state = draft.state
     if state is not stored:
         await log.save_documents(encode_changes(stored, state), fence)
         await delete_legacy_keys(store, fence)
     return state
-
-
-async def _summarize_published_files(state: ClusterState, log: VersionLog, config: DeploymentConfig) -> ClusterState:
-    draft = StateDraft(state, config, time.time())
-    for retrain, attempt in list_unsummarized_attempts(state):
-        stored = await read_stored_round(log, retrain.request) if is_in_service(state, retrain, attempt) else None
-        record_summaries(draft, retrain, attempt, list_stored_files(stored, retrain.request) if stored else [])
-    return draft.state
 
 
 def _fail_invalid_retrains(state: ClusterState, config: DeploymentConfig) -> ClusterState:

@@ -39,7 +39,7 @@ async def wait_for_return(term: LeaderTerm, driver: MachineDriver, partial: Retr
         return True
 
     snapshots = identify_snapshots(term.state, partial.request, files.listing)
-    context = build_context(term.state, partial, snapshots, term.config.snapshots.trust_unverified_copies, time.time())
+    context = build_context(partial, term.config.snapshots.trust_unverified_copies)
     start = RetrainStart(
         retrain_id=partial.id,
         spec=build_attempt_spec(partial, files.listing),

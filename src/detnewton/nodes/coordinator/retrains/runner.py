@@ -40,7 +40,6 @@ from detnewton.storage.log.entry import Channel
 from detnewton.training.retrain.commit import CommitDraft
 from detnewton.training.retrain.instructions import CloseRound, Commit, Finish
 from detnewton.training.retrain.machine import RetrainMachine, RetrainStart
-from detnewton.training.retrain.members import Members
 from detnewton.training.retrain.records import Checkpoint, decode_stored
 from detnewton.training.retrain.silence import SilenceHistory
 from detnewton.validation.ledger import (
@@ -93,7 +92,6 @@ class RetrainRunner:
         """The last one that was executed."""
         self._listed_revision = retrain.request_revision
         """That of the last request after which the machine has required listings."""
-        self._cycle_request = retrain.requested_at, retrain.allows_older
         self._silence = term.silence_histories.pop(self._key, SilenceHistory())
 
     @property
@@ -138,7 +136,6 @@ class RetrainRunner:
                         if observations.listings:  # Even if the plan ignores them, which it does without suspending.
                             break
                         continue
-                    self._update_cycles()
                     if decision is None and await wait_for_event(self._driver.has_decision, self._driver.timer_seconds):
                         decision = self._driver.take_decision()
                     await self._save_registrations()
@@ -156,30 +153,9 @@ class RetrainRunner:
             except InputError as error:
                 await self._save_input_error(error)
 
-    def _update_cycles(self) -> None:
-        """A delayed machine closes no round, so it cannot learn of a repeated request at its next commit."""
-        state = self._term.state
-        retrain = state.find_attempt(*self._key)
-        if not (retrain and self._driver.machine) or self._cycle_request == (
-            retrain.requested_at,
-            retrain.allows_older,
-        ):
-            return
-        self._cycle_request = retrain.requested_at, retrain.allows_older
-        context = build_context(state, retrain, self._snapshots, False, time.time())
-
-        def update_comparisons(members: Members, _now: float) -> None:
-            for comparison in members.copies.comparisons:
-                comparison.update_cycles(context)
-
-        self._driver.add_event(update_comparisons)
-
     async def _save_registrations(self) -> None:
         if registrations := self._driver.take_registrations():
-            request = self.retrain.request
-            model_name = request.model if request.publish else None
-            command = RegisterShards(registrations, self._snapshots, request.pattern, model_name)
-            await self._term.execute_command(command)
+            await self._term.execute_command(RegisterShards(registrations, self._snapshots))
 
     async def _save_content(self, decision: CloseRound) -> None:
         revision = self._listed_revision if decision.is_content_confirmed else 0
@@ -264,7 +240,7 @@ class RetrainRunner:
                 window=window,
                 epoch=term.epoch,
                 registrations=find_registrations(term.state, self._snapshots),
-                registration_context=build_context(term.state, retrain, self._snapshots, is_trusting, time.time()),
+                registration_context=build_context(retrain, is_trusting),
                 age_seconds=max(0.0, time.time() - attempt.submitted_at),
                 attempt=attempt.number,
                 review_context=replace(context, suspended_sites=files.listing.spec.suspended_sites),
