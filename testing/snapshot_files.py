@@ -31,6 +31,13 @@ def write_manifest(snapshot, edit_manifest=lambda manifest: None):
     (snapshot / "_manifest.json").write_text(json.dumps(manifest))
 
 
+def write_stated_time(snapshot, time):
+    """Write a manifest with `time` as a pipeline would, without reading the files. Its sizes are upper bounds."""
+    names = sorted(path.stem for path in snapshot.iterdir() if not path.name.startswith("_"))
+    shards = [{"shard": name, "row_count": 10**6, "weight_sum": 10**6, "is_upper_bound": True} for name in names]
+    (snapshot / "_manifest.json").write_text(json.dumps({"format_version": 1, "time": time, "shards": shards}))
+
+
 def write_hour(root, hour, seed):
     write_columns(root / f"hour-{hour}/part.parquet", build_columns(seed=seed))
     (root / f"hour-{hour}/_SUCCESS").touch()

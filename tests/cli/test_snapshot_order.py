@@ -35,6 +35,12 @@ def test_train_reuses_its_state_directory_for_names_of_any_series(tmp_path):
 
 def test_requested_window_of_wrapping_names_follows_its_logical_time(tmp_path, start_cluster):
     write_snapshots(tmp_path / "data", ["hour-00", "hour-01", "hour-02", "hour-23"])
+    for name, time in (
+        ("hour-23", "2026-12-31T23:00Z"),
+        ("hour-00", "2027-01-01T00:30Z"),
+        ("hour-01", "2027-01-01T01:00Z"),
+    ):
+        assert run_command("manifest", tmp_path / "data" / name, "--write", "--time", time).returncode == 0
     cluster = start_cluster(tmp_path / "data", "--workers", 1, replica_count=1)
     options = "--window", 3, "--snapshot-pattern", "hour-%H", "--logical-time", "2027-01-01T02:00+01:00"
     assert list(publish_snapshot(cluster, "hour-01", *options).older_snapshots) == ["hour-00", "hour-23"]

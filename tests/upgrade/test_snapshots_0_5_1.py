@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+from functools import partial
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -10,6 +11,7 @@ import pytest
 from detnewton import Client, Model
 from detnewton.cluster.ports import HOST, PortReservations
 from testing.deployment import run_node
+from testing.waiting import wait_until
 from tests.upgrade.stored_clusters import (
     assert_contains,
     assert_is_optimal,
@@ -53,6 +55,11 @@ def wait_for_model(client, retrain_id):
     return client.get_model(status.version)
 
 
+def has_schedule_remedy(client, model_name):
+    problems = client.get_status().problems
+    return any(item.model == model_name and "manifest --write --time" in item.cause for item in problems)
+
+
 def test_model_of_each_fingerprint_kind_trains_its_next_snapshot(directory, cluster):
     for kind in FINGERPRINT_KINDS:
         assert fetch_json(cluster, f"/v1/models/published?model={kind}")["snapshot"] == f"{kind}-3"
@@ -72,13 +79,15 @@ def test_id_model_of_format_6_keeps_its_probabilities_and_trains_its_next_snapsh
     assert (model.snapshot, model.converged) == ("paged-6", True)
 
 
-def test_models_of_recurring_names_stay_in_service_with_their_schedules(directory, cluster):
+def test_models_of_recurring_names_stay_in_service_with_paused_schedules(directory, cluster):
     responses = read_responses(directory)
     for name, pattern in {"constant": "latest", "hourly": "hour-%H"}.items():
         path = f"/v1/models/published?model={name}"
         expected = {key: responses[path][key] for key in ("snapshot", "coefficients", "intercept")}
         assert_contains(fetch_json(cluster, path), expected, path)
-        assert fetch_json(cluster, f"/v1/schedule?model={name}")["settings"]["snapshot_pattern"] == pattern
+        wait_until(partial(has_schedule_remedy, cluster.client, name))  # The first leader's term pauses it.
+        schedule = fetch_json(cluster, f"/v1/schedule?model={name}")
+        assert (schedule["settings"]["snapshot_pattern"], schedule["is_paused"]) == (pattern, True)
 
 
 @pytest.mark.parametrize("path", ["snapshots/state", "snapshots/backup", "disks/deployment/state"])
@@ -108,4 +117,5 @@ def test_designated_workers_finish_their_retrain_and_train_the_next_hour(extract
         assert_is_optimal(model, tmp_path / "all-shards", "hour-3")
         [constant] = [status for status in client.get_status().models if status.name == "constant"]
         assert (constant.published_snapshot, constant.schedule.settings.snapshot_pattern) == ("latest", "latest")
+        assert constant.schedule.is_paused and has_schedule_remedy(client, "constant")
     assert audit_directory(directory / "deployment/state")["version_count"] >= model.version

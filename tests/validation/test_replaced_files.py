@@ -7,6 +7,7 @@ import pytest
 from scipy.special import expit
 
 from testing.retrains import publish_retrain, run_retrain
+from testing.snapshot_files import write_stated_time
 from tests.validation.population import Population
 from tests.validation.trainer import Hour, Trainer
 
@@ -117,6 +118,7 @@ def test_a_recurring_name_is_new_traffic_only_at_another_time(cluster):
     settings = SETTINGS["ids"] | {"window": 3, "snapshot_pattern": "hour-%H"}
     for hour in range(4):
         write_snapshot(root / f"hour-{hour:02}", generate_table("ids", hour))
+        write_stated_time(root / f"hour-{hour:02}", 3600 * hour)
     publish_retrain(client, "hour-02", logical_time=2 * 3600, **settings)
 
     for hour in range(3):
@@ -126,6 +128,7 @@ def test_a_recurring_name_is_new_traffic_only_at_another_time(cluster):
 
     for hour in range(3):
         write_snapshot(root / f"hour-{hour:02}", generate_table("ids", 24 + hour, 8000))
+        write_stated_time(root / f"hour-{hour:02}", 3600 * (24 + hour))
     next_day = run_retrain(client, "hour-02", logical_time=26 * 3600, publish=False, **settings)
     assert measure_loss_increase(client, next_day.version, "ids") > MAX_LOSS_INCREASE
     assert next_day.gate.violations and not next_day.served_evaluation.is_in_sample

@@ -269,6 +269,8 @@ class ScheduleStatus(msgspec.Struct, frozen=True, kw_only=True):
     preloaded_snapshot: str | None
     is_paused: bool = False
     """By `/v1/schedule/pause`. `settings.enabled` is then false."""
+    pause_cause: str = ""
+    """Why an upgrade has paused it, with the remedy."""
 
 
 class ModelStatus(msgspec.Struct, frozen=True, kw_only=True):

@@ -12,6 +12,7 @@ import msgspec
 from detnewton.config.worker import parse_byte_count
 from detnewton.errors import InputError
 from detnewton.formats.settings import DEFAULT_MAX_IDS, Curvature, DataSettings, TrainingSettings
+from detnewton.formats.snapshot_pattern import parse_time
 from detnewton.readers.names import parse_file_name
 
 Settings = TypeVar("Settings", bound=msgspec.Struct)
@@ -73,6 +74,13 @@ def parse_positive_integer(text: str) -> int:
     if not (text.isdecimal() and int(text) >= 1):
         raise argparse.ArgumentTypeError(f"expected a positive integer, got {text!r}")
     return int(text)
+
+
+def parse_time_option(text: str) -> int:
+    try:
+        return parse_time(text)
+    except InputError as error:
+        raise argparse.ArgumentTypeError(str(error)) from error
 
 
 def parse_seconds(text: str) -> float:

@@ -2,8 +2,9 @@
 
 import argparse
 
-from detnewton.cli.options import add_dialect_options, add_json_option, build_settings
+from detnewton.cli.options import add_dialect_options, add_json_option, build_settings, parse_time_option
 from detnewton.cli.output import format_table, print_progress, print_result
+from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings, ManifestEntry
 
 
@@ -14,6 +15,12 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--write", action="store_true", help="save it in the snapshot, so that coordinators need not read the files"
     )
+    parser.add_argument(
+        "--time",
+        type=parse_time_option,
+        metavar="TIME",
+        help="with --write, the time of a snapshot whose name recurs: an integer, or ISO 8601 with a UTC offset",
+    )
     add_dialect_options(parser)
     add_json_option(parser)
     parser.set_defaults(run=describe_snapshot)
@@ -23,6 +30,8 @@ def describe_snapshot(arguments: argparse.Namespace) -> None:
     from detnewton.datasets.manifest import MANIFEST_FILE_NAME, build_manifest, write_manifest
     from detnewton.readers.errors import translate_path_errors
 
+    if arguments.time is not None and not arguments.write:
+        raise InputError("--time needs --write, because only a stored manifest states a time")
     settings = build_settings(arguments, DataSettings)
     with translate_path_errors():
         entries = build_manifest(arguments.snapshot_directory, settings, hashes_files=arguments.write)
@@ -31,5 +40,5 @@ def describe_snapshot(arguments: argparse.Namespace) -> None:
     plain_entries = [ManifestEntry(**{name: getattr(entry, name) for name in field_names}) for entry in entries]
     print_result(plain_entries, format_table(("shard", "rows", "weight", "fingerprint"), rows), as_json=arguments.json)
     if arguments.write:
-        write_manifest(arguments.snapshot_directory, settings, entries)
+        write_manifest(arguments.snapshot_directory, settings, entries, arguments.time)
         print_progress(f"wrote {MANIFEST_FILE_NAME}")

@@ -2,8 +2,6 @@
 
 import argparse
 import math
-from contextlib import suppress
-from datetime import datetime
 
 from detnewton.api import FINISHED_STATES, RetrainStatus
 from detnewton.cli.connection import add_connection_options, add_model_option, create_client
@@ -14,6 +12,7 @@ from detnewton.cli.options import (
     add_warm_start_option,
     get_given_options,
     parse_seconds,
+    parse_time_option,
     validate_request_options,
 )
 from detnewton.cli.output import join_lines, print_result
@@ -55,7 +54,7 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     add_snapshot_pattern_option(parser)
     parser.add_argument(
         "--logical-time",
-        type=_parse_time_option,
+        type=parse_time_option,
         metavar="TIME",
         help="the order of a snapshot whose name states none: an integer, or ISO 8601 with a UTC offset",
     )
@@ -69,17 +68,6 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     add_connection_options(parser)
     add_json_option(parser)
     parser.set_defaults(run=run_retrain)
-
-
-def _parse_time_option(text: str) -> int:
-    with suppress(ValueError):
-        if text.isdigit():
-            return int(text)
-        if (instant := datetime.fromisoformat(text)).tzinfo is not None:
-            return math.floor(instant.timestamp())
-    raise argparse.ArgumentTypeError(
-        f"expected a non-negative integer, or a time with a UTC offset such as 2027-03-01T05:00Z, got {text!r}"
-    )
 
 
 def run_retrain(arguments: argparse.Namespace) -> None:

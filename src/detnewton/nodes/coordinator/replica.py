@@ -106,7 +106,6 @@ class Replica:
             names = list(self.consensus.peer_urls)
             epochs = await asyncio.gather(*map(self._fetch_clock_epoch, names))
             self.leader.peer_clocks.record_epochs(dict(zip(names, epochs, strict=True)))
-            self.leader.peer_clocks.record_workers([] if names else self.leader.hub.list_worker_start_times())
             await asyncio.sleep(CLOCK_POLL_SECONDS)
 
     async def _fetch_clock_epoch(self, name: str) -> float | None:

@@ -170,9 +170,6 @@ class Hub:
     def get_workers(self) -> list[ConnectedWorker]:
         return self._registry.get_workers()
 
-    def list_worker_start_times(self) -> list[tuple[float, float]]:
-        return self._registry.list_start_times()
-
     def is_silent(self, worker: str) -> bool:
         """Return whether a heartbeat is missing on every route of `worker`. True if it is disconnected."""
         routes = self._registry.get_connections(worker)

@@ -149,10 +149,6 @@ class Registry:
     def get_workers(self) -> list[ConnectedWorker]:
         return [process.get_worker() for process in self._processes.values()]
 
-    def list_start_times(self) -> list[tuple[float, float]]:
-        """Return each worker's start by this hub's monotonic clock and by its own wall clock, if both are known."""
-        return [(item.start_time, item.wall_time) for item in self._processes.values() if item.start_time is not None]
-
     def count_workers(self) -> int:
         return len(self._processes)
 

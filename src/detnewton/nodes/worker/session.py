@@ -273,7 +273,7 @@ class Session:
             {name: item for name, item in pairs if isinstance(item, FileInventory)},
             self._memory.file_inventory_digests,
         )
-        identities = {name: item.digest + item.marker_key for name, item in file_inventories.items()}
+        identities = {name: item.digest for name, item in file_inventories.items()}
         self._memory.file_inventory_digests = identities
         items = [
             item.digest if known.get(name) == identities[name] else item for name, item in file_inventories.items()

@@ -22,7 +22,6 @@ from detnewton.concurrency.tasks import run_in_daemon_thread, wait_for_event
 from detnewton.control.commands import PreloadSnapshot, SetSchedule, SetSchedulePause, SubmitRetrain
 from detnewton.control.documents import encode_document
 from detnewton.control.errors import ApiError
-from detnewton.control.order import find_last_occurrence, resolve_snapshot
 from detnewton.control.schedule import list_schedules
 from detnewton.control.snapshots import select_backtest_rate
 from detnewton.control.state import TrainingRequest
@@ -60,11 +59,7 @@ async def create_retrain(call: Call, term: LeaderTerm) -> web.Response:
     settings = TrainingSettings(**{name: getattr(body, name) for name in TrainingSettings.__struct_fields__})
     model = term.state.get_model(body.model)
     schedules = list_schedules(term.config, model, body.model)
-    patterns = (schedule.snapshot_pattern for schedule in schedules)
-    snapshot, pattern = resolve_snapshot(model, body.snapshot, patterns, body.snapshot_pattern, body.logical_time)
-    if snapshot.time is None and pattern and model.publication is None and body.publish:
-        # A first model replaces none, but its schedule can follow it only if it has a time.
-        snapshot = find_last_occurrence(pattern, snapshot.name, time.time())
+    snapshot, pattern = await operations.resolve_request_snapshot(term, body)
     request = TrainingRequest(
         snapshot=snapshot,
         settings=settings,
@@ -185,12 +180,12 @@ async def _create_schedule_response(call: Call, model_name: str) -> web.Response
 
 
 async def set_schedule(call: Call, term: LeaderTerm) -> web.Response:
-    await term.execute_command(SetSchedule(call.query.model, call.body, revision=call.query.revision))
+    await operations.set_schedule(term, SetSchedule(call.query.model, call.body, revision=call.query.revision))
     return await get_schedule(call)
 
 
 async def reset_schedule(call: Call, term: LeaderTerm) -> web.Response:
-    await term.execute_command(SetSchedule(call.query.model, None, revision=call.query.revision))
+    await operations.set_schedule(term, SetSchedule(call.query.model, None, revision=call.query.revision))
     return await get_schedule(call)
 
 

@@ -38,7 +38,9 @@ def list_problems(
     for model in status.models:
         if model.name in unpublished:
             problems += _check_last_retrain(model, *unpublished[model.name])
-        if model.name in mismatched_labels and model.schedule.settings.enabled:
+        if model.schedule.pause_cause:
+            problems.append(_describe_refused_schedule(model.name, model.schedule.pause_cause))
+        elif model.name in mismatched_labels and model.schedule.settings.enabled:
             problems.append(_describe_blocked_schedule(model.name, *mismatched_labels[model.name]))
         elif model.name in schedule_problems and model.schedule.settings.enabled:
             problems.append(_describe_stalled_schedule(model.name, schedule_problems[model.name]))
@@ -131,6 +133,16 @@ def _describe_blocked_schedule(model_name: str, label: str, configured_label: st
         message=f"The schedule{_qualify_model(model_name)} submits no retrain.",
         cause=cause,
         actions=[Action(f"Either {remedy}.")],
+        model=model_name,
+    )
+
+
+def _describe_refused_schedule(model_name: str, cause: str) -> Problem:
+    return Problem(
+        severity=Severity.CRITICAL,
+        message=f"The schedule{_qualify_model(model_name)} was paused by an upgrade.",
+        cause=cause,
+        actions=[Action("Then resume it:", _join_command("model", "resume", model_name))],
         model=model_name,
     )
 

@@ -114,6 +114,7 @@ def describe_schedule(config: DeploymentConfig, control: ClusterState, model_nam
         next_due_at=compute_due_time(settings, now, int(has_fired)) if settings.enabled else None,
         preloaded_snapshot=control.preloaded_snapshot if model_name == DEFAULT_MODEL else None,
         is_paused=state.is_paused,
+        pause_cause=state.pause_cause,
     )
 
 
