@@ -1,6 +1,7 @@
 """Further attempts of a retrain that lacked data, or whose files have other change times."""
 
 import pytest
+from msgspec.structs import replace
 
 from detnewton.formats.reports import RetrainState
 from tests.control.storage_world import FAILED, PUBLISHED, REJECTED, StorageWorld, for_each_file_change, publish_hours
@@ -169,3 +170,55 @@ def test_follow_up_does_not_undo_a_later_request():
     later_id = world.submit("hour-2", l2=0.1)
     world.set_files("hour-2", change_time=2)
     assert (world.submit("hour-2"), world.list_queued_ids()) == (retrain_id, [later_id, waiting_id])
+
+
+def observe_correction(world, retrain_id, **changes):
+    files = replace(world.set_files("hour-2", key="corrected"), **changes)
+    world.apply(corrections={(retrain_id, world.get_attempt(retrain_id).number): files})
+    return world.list_queued_ids() == [retrain_id]
+
+
+def test_correction_after_a_publication_starts_a_follow_up_until_the_requests_deadline():
+    world, retrain_id = publish_hours(2)
+    assert observe_correction(world, retrain_id) and world.finish()
+    assert world.state.get_model("default").publication.snapshot_key == "hour-2/corrected"
+    assert not observe_correction(world, retrain_id)
+    world.now += CONFIG.timing.deadline_seconds
+    assert not observe_correction(world, retrain_id, digest="corrected again")
+
+
+def test_retrain_that_has_missed_its_deadline_gets_one_follow_up_for_a_correction():
+    world = StorageWorld()
+    retrain_id = world.submit("hour-2")
+    world.now += 2 * CONFIG.timing.deadline_seconds
+    assert world.finish() and observe_correction(world, retrain_id)
+
+
+@pytest.mark.parametrize("obstacle", ["revert", "pause", "newer retrain", "newer model"])
+def test_correction_starts_no_follow_up_against_a_decision_or_a_later_retrain(obstacle):
+    world, retrain_id = publish_hours(1, 2)
+    if obstacle == "revert":
+        assert world.republish(0)
+    elif obstacle == "pause":
+        assert world.set_schedule(True) and world.set_pause(True)
+    else:
+        assert world.submit("hour-3") and (obstacle == "newer retrain" or world.finish())
+    observe_correction(world, retrain_id)
+    assert retrain_id not in world.list_queued_ids()
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [
+        ({"file_count": 3}, True),
+        ({"file_count": 1}, False),
+        ({"older_file_count": 1}, False),
+        ({"window_keys": {}}, False),
+        ({"window_keys": {"hour-1": "late"}, "older_file_count": 1}, True),
+    ],
+    ids=str,
+)
+def test_automatic_follow_up_drops_no_file(changes, expected):
+    world, counts = StorageWorld(), {"file_count": 2, "older_file_count": 2}
+    world.listings = {"hour-2": replace(world.set_files("hour-2"), **counts)}
+    assert observe_correction(world, world.run_retrain("hour-2"), **counts | changes) == expected

@@ -130,14 +130,6 @@ def _end_preload(draft: StateDraft, retrain: Retrain) -> None:
 
 def record_listing(draft: StateDraft, command: commands.RecordListing) -> None:
     retrain, listing = draft.state.retrains[command.retrain_id], command.listing
-    files = retrain.attempt.files
-    if (
-        files
-        and isinstance(listing, FileSet)
-        and files.snapshot_key == listing.snapshot_key
-        and files.window_keys != listing.window_keys
-    ):
-        retrain = draft.update_attempt(retrain.id, follows_older_change=True)
     if isinstance(listing, FileSet) or not retrain.is_runnable:  # Otherwise a later listing has succeeded.
         apply_listing(draft, retrain, listing)
 

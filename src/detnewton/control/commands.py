@@ -63,6 +63,8 @@ class FireSchedule(msgspec.Struct, frozen=True):
 
 class StartFollowUp(msgspec.Struct, frozen=True):
     retrain_id: str
+    corrected_files: FileSet | None = None
+    """None repeats the files of the published attempt."""
 
 
 class CancelRetrain(ClientCommand, frozen=True):

@@ -8,7 +8,7 @@ from detnewton.config.deployment import DeploymentConfig
 from detnewton.control import commands
 from detnewton.control.commands import Command, Listing
 from detnewton.control.schedule import Discovery, find_due_retrain, is_paused
-from detnewton.control.state import ClusterState, Interruption, Retrain
+from detnewton.control.state import ClusterState, FileSet, Interruption, Origin, Publication, Retrain
 from detnewton.control.transitions import apply_command
 from detnewton.formats.reports import RetrainState
 
@@ -46,6 +46,8 @@ class Observations:
     """By retrain id."""
     returned_ids: Set[str] = frozenset()
     """The partial retrains whose missing data can be read again."""
+    corrections: Mapping[tuple[str, int], FileSet] = field(default_factory=dict)
+    """By retrain id and attempt number: the files that have replaced those of a published attempt."""
     max_running_count: int = MAX_RUNNING_COUNT
     """How many retrains the workers can serve at once."""
 
@@ -65,6 +67,11 @@ def plan_commands(
     if observations.returned_ids and not planned:
         partial_ids = (retrain.id for retrain in list_partial_retrains(state, config, now))
         planned += [commands.StartFollowUp(key) for key in partial_ids if key in observations.returned_ids]
+    if observations.corrections and not planned:
+        for retrain in list_correctable_retrains(state, config, now):
+            files = observations.corrections.get((retrain.id, retrain.attempt.number))
+            if files and retrain.attempt.files and _is_correction(retrain.attempt.files, files):
+                planned.append(commands.StartFollowUp(retrain.id, files))
     paused_names = sorted({item.request.model for item in state.list_unfinished() if is_paused(state, config, item)})
     planned += map(commands.EndScheduledRetrains, paused_names)
     return planned or list(_plan_running_attempts(state, observations, config))
@@ -81,18 +88,51 @@ def apply_plan(state: ClusterState, observations: Observations, config: Deployme
 
 def list_partial_retrains(state: ClusterState, config: DeploymentConfig, now: float) -> list[Retrain]:
     """Return the retrains that get a follow-up if their missing data returns; at most one for each model."""
+    return [
+        retrain
+        for publication, retrain in _list_served_retrains(state)
+        if publication.coverage < 1 and now < retrain.requested_at + config.timing.deadline_seconds
+    ]
+
+
+def list_correctable_retrains(state: ClusterState, config: DeploymentConfig, now: float) -> list[Retrain]:
+    """Return the retrains that get a follow-up if their files have changed; at most one for each model.
+
+    The first follow-up has a deadline of its own. Further ones share the request's, so that endless rewrites end.
+    A table's version and a request's named files are not listed again.
+    """
+    retrains = []
+    for _, retrain in _list_served_retrains(state):
+        attempt = retrain.attempt
+        assert attempt.files is not None
+        start_time = retrain.requested_at if attempt.origin is Origin.RETURNED_DATA else attempt.finished_at or 0.0
+        is_declared = attempt.files.table_version or retrain.request.files
+        if not is_declared and now < start_time + config.timing.deadline_seconds:
+            retrains.append(retrain)
+    return retrains
+
+
+def _is_correction(sealed: FileSet, files: FileSet) -> bool:
+    """Return whether `files` replace `sealed` without a request. Only a request accepts fewer files or snapshots."""
+    has_lost_files = files.file_count < sealed.file_count or files.older_file_count < sealed.older_file_count
+    if files.window_keys.keys() != sealed.window_keys.keys():  # A late snapshot may have displaced the oldest one.
+        has_lost_files = files.file_count < sealed.file_count or len(files.window_keys) < len(sealed.window_keys)
+    return files.digest != sealed.digest and files.suspended_sites == sealed.suspended_sites and not has_lost_files
+
+
+def _list_served_retrains(state: ClusterState) -> list[tuple[Publication, Retrain]]:
+    """Return the models in service that no decision, pause, cancellation or queued retrain keeps from a follow-up."""
     busy_targets = {retrain.target for retrain in state.retrains.values() if retrain.is_runnable}
     publications = (model.publication for model in state.models.values() if not model.schedule.is_stopped)
     return [
-        retrain
+        (publication, retrain)
         for publication in publications
-        if publication and publication.coverage < 1 and publication.chosen_version is None
+        if publication and publication.chosen_version is None
         if (retrain := state.retrains.get(publication.retrain_id)) and retrain.target not in busy_targets
         if retrain.attempt.state is RetrainState.PUBLISHED
         or retrain.attempt.interruption is Interruption.LOWER_COVERAGE
         if retrain.attempt.files and not (retrain.is_cancelled or retrain.is_overwritten)
         if retrain.attempt.files.suspended_sites == state.suspended_sites
-        if now < retrain.requested_at + config.timing.deadline_seconds
     ]
 
 

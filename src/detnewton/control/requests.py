@@ -297,7 +297,7 @@ def start_follow_up(draft: StateDraft, command: StartFollowUp) -> None:
     retrain = draft.update_retrain(
         partial.id, attempt=new.attempt, result=new.result, failure=new.failure, attempt_count=new.attempt_count
     )
-    apply_listing(draft, retrain, partial.attempt.files)
+    apply_listing(draft, retrain, command.corrected_files or partial.attempt.files)
 
 
 def cancel_retrain(draft: StateDraft, command: CancelRetrain) -> None:

@@ -85,6 +85,8 @@ class FileSet(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Of the files, change times, manifests and ages of every snapshot that is trained on."""
     file_count: int = 0
     """Of the newest snapshot."""
+    older_file_count: int = 0
+    """Of the complete older snapshots, including those that a verdict skips."""
     window_keys: dict[str, str] = {}
     """The key of each complete older snapshot, including those that a verdict skips."""
     skipped_snapshots: dict[str, str] = {}
@@ -121,6 +123,7 @@ class Origin(enum.StrEnum):
     REQUEST = "request"
     SCHEDULE = "schedule"
     RETURNED_DATA = "returned_data"
+    """A follow-up that nobody has requested: missing data has returned, or the files were corrected."""
 
 
 class Interruption(enum.StrEnum):
@@ -153,8 +156,6 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """It repeats an attempt that left data out, or whose files had other change times."""
     error_count: int = 0
     """The unexpected exceptions of the attempts that it continues."""
-    follows_older_change: bool = False
-    """An attempt that it continues was restarted, because a listing found an older snapshot of its window changed."""
     yielded_at: float | None = None
     """The Unix time at which it last yielded because of a delay, unless it has saved a round since."""
     rounds: list[RoundOverview] = []

@@ -1,26 +1,34 @@
-"""Checks single files of a snapshot without listing it."""
+"""Identifies a snapshot's marker and manifest. While they are unchanged, the producer has not withdrawn its files."""
+
+from collections.abc import Iterable, Mapping
 
 from detnewton.datasets.listing import DataLocation
 from detnewton.readers.errors import translate_read_errors
+from detnewton.readers.names import MANIFEST_FILE_NAME
 from detnewton.readers.stores.locations import resolve_uri
 
+MarkerIdentities = Mapping[tuple[str, str], tuple[int, str]]
+"""By the prefix of a root and the name of a file that exists: its byte count and `DataFile.version`."""
 
-def identify_markers(
-    location: DataLocation, snapshot: str, marker: str, site: str | None = None
-) -> dict[str, tuple[int, int, str]]:
-    """Return the modification time in nanoseconds, the size and the version of each file `marker`, by root prefix."""
-    identities = {}
-    for prefix, uri in location.get_snapshot_uris(snapshot, site).items():
-        store, directory = resolve_uri(uri)
-        with translate_read_errors(f"marker {directory}/{marker}"):
-            if file := store.find_file(f"{directory}/{marker}"):
-                identities[prefix] = file.modification_time_ns or 0, file.size, file.version
+
+def identify_markers(location: DataLocation, snapshot: str, marker: str) -> MarkerIdentities:
+    """Return the identities of the file `marker` and of the manifest in each of the snapshot's directories."""
+    prefixes = location.get_snapshot_uris(snapshot)
+    keys = [(prefix, name) for prefix in prefixes for name in (marker, MANIFEST_FILE_NAME)]
+    return _identify_files(location, snapshot, keys)
+
+
+def has_withdrawn_marker(location: DataLocation, snapshot: str, identities: MarkerIdentities) -> bool:
+    """Return whether one of the files of `identities` has been deleted or replaced."""
+    return _identify_files(location, snapshot, identities) != identities
+
+
+def _identify_files(location: DataLocation, snapshot: str, keys: Iterable[tuple[str, str]]) -> MarkerIdentities:
+    uris, identities = location.get_snapshot_uris(snapshot), {}
+    for prefix, name in keys:
+        store, directory = resolve_uri(uris[prefix])
+        path = f"{directory}/{name}"
+        with translate_read_errors(f"{'manifest' if name == MANIFEST_FILE_NAME else 'marker'} {path}"):
+            if file := store.find_file(path):
+                identities[prefix, name] = file.size, file.version
     return identities
-
-
-def count_existing_files(location: DataLocation, snapshot: str, paths: list[str], site: str | None) -> int:
-    """Return how many of `paths`, each a `FileEntry.path`, exist in the root of `site`."""
-    [(prefix, uri)] = location.get_snapshot_uris(snapshot, site).items()
-    store, directory = resolve_uri(uri)
-    with translate_read_errors(f"snapshot {directory}"):
-        return sum(store.find_file(f"{directory}/{path.removeprefix(prefix)}") is not None for path in paths)

@@ -15,7 +15,6 @@ from detnewton.control.state import TrainingRequest
 from detnewton.errors import DetnewtonError
 from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
 from detnewton.formats.snapshot_pattern import format_snapshot_name
-from detnewton.nodes.coordinator.inputs.delegated_listing import ListingDelegator
 from detnewton.nodes.coordinator.inputs.listing import WindowLister, identify_files
 from detnewton.nodes.coordinator.inputs.snapshot_watch import observe_listing
 from detnewton.nodes.coordinator.leadership.clocks import PeerClocks
@@ -52,7 +51,7 @@ class SimulatedLeader(World):
             training=TrainingSettings(window=1 if case.pattern == "latest" else 3, **labels),
         )
         log = SimpleNamespace(load_resume_state=AsyncMock(side_effect=DetnewtonError))
-        self.lister = WindowLister(self.config, log, ListingDelegator(None))
+        self.lister = WindowLister(self.config, log)
         self.searching_models, self.problems, self.peer_clocks = set(), {}, PeerClocks()
         self.runner = ScheduleRunner(self, DEFAULT_MODEL, self.problems)
 

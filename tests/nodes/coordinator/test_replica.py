@@ -123,7 +123,7 @@ async def test_queued_retrain_waits_only_briefly_for_a_renewal_that_stalls(start
 
 async def test_each_due_time_fires_once_across_restarts_and_clock_jumps(start_replica, monkeypatch):
     """Each leader has its own clock: hour 5, the same hour, 3 hours ahead, then correct again."""
-    settings = ScheduleSettings(enabled=True, snapshot_pattern="hour-%H", marker="", preload_seconds=0)
+    settings = ScheduleSettings(enabled=True, snapshot_pattern="%FT%H", marker="", preload_seconds=0)
     for hour in (5.1, 5.9, 8.5, 5.95, 6.0, 7.2, 8.0, 9.5):
         readings = []
 
@@ -139,11 +139,11 @@ async def test_each_due_time_fires_once_across_restarts_and_clock_jumps(start_re
             retrains = await read_recent_retrains(replica, 20)
             due_times = get_schedule_state(replica).fired_due_times
     assert list(due_times) == [hour * HOUR for hour in (5, 8, 6, 7, 9)]
-    assert sorted((item.snapshot, item.attempt) for item in retrains) == [(f"hour-0{h}", 1) for h in range(5, 10)]
+    assert sorted((item.snapshot, item.attempt) for item in retrains) == [(f"1970-01-01T0{h}", 1) for h in range(5, 10)]
 
 
 async def test_due_time_that_passes_while_the_leader_is_blocked_does_not_fire(start_replica, monkeypatch):
-    settings = ScheduleSettings(enabled=True, snapshot_pattern="hour-%H", marker="", preload_seconds=0)
+    settings = ScheduleSettings(enabled=True, snapshot_pattern="%FT%H", marker="", preload_seconds=0)
     clock = types.SimpleNamespace(time=lambda: 5.5 * HOUR, strftime=time.strftime, gmtime=time.gmtime)
     monkeypatch.setattr(schedule, "time", clock)
     monkeypatch.setattr(leader_term, "time", clock)
@@ -154,8 +154,8 @@ async def test_due_time_that_passes_while_the_leader_is_blocked_does_not_fire(st
 
     monkeypatch.setattr(listing, "list_window", list_during_outage)
     async with start_replica(schedule=settings, snapshots=SnapshotSettings(shards=("a",), max_shard_rows=1)) as replica:
-        await wait_until_async(lambda: get_schedule_state(replica).last_snapshot == "hour-08")
-        assert [retrain.snapshot for retrain in await read_recent_retrains(replica, 20)] == ["hour-08"]
+        await wait_until_async(lambda: get_schedule_state(replica).last_snapshot == "1970-01-01T08")
+        assert [retrain.snapshot for retrain in await read_recent_retrains(replica, 20)] == ["1970-01-01T08"]
 
 
 async def test_next_snapshot_is_preloaded_once_it_is_complete(start_replica, tmp_path):

@@ -11,7 +11,7 @@ from tests.nodes.coordinator.idle_leader import run_leader, submit_snapshot
 
 
 async def test_request_during_a_rewrite_publishes_the_corrected_files(deployment, tmp_path, monkeypatch):
-    """The deletion follows the confirmation of the files, so only the request causes another listing."""
+    """The deletion follows the check of the marker, so only the request causes another listing."""
     snapshot_directory, corrected_directory = tmp_path / "data/hour-2", tmp_path / "corrected"
     for directory, row_count in ((snapshot_directory, 3000), (corrected_directory, 2500)):
         write_shards(directory, shard_count=1, row_count=row_count)
@@ -21,7 +21,7 @@ async def test_request_during_a_rewrite_publishes_the_corrected_files(deployment
     async def delete_snapshot_after_first_round(runner, decision, files):
         is_saved = await commit_round(runner, decision, files)
         if not watchers:
-            assert is_saved and term.is_running(runner.retrain) and await files.wait_until_confirmed()
+            assert is_saved and term.is_running(runner.retrain) and await files.wait_until_sealed()
             shutil.rmtree(snapshot_directory)
             assert await submit_snapshot(term, deployment, "hour-2") == runner.retrain.id
             watchers.append(files)

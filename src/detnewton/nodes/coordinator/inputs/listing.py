@@ -4,9 +4,10 @@ import asyncio
 import math
 import os
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from functools import partial
 from itertools import filterfalse
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -30,10 +31,8 @@ from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.pattern_derivation import derive_pattern
 from detnewton.formats.registrations import needs_registration
-from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import RetrainSpec
 from detnewton.formats.snapshot_pattern import find_period_start, is_wrapping
-from detnewton.nodes.coordinator.inputs.delegated_listing import ListingDelegator
 from detnewton.nodes.coordinator.inputs.listing_durations import ListingDurations
 from detnewton.nodes.coordinator.inputs.snapshots import (
     IncompleteSnapshotError,
@@ -49,8 +48,6 @@ from detnewton.storage.log.version_log import VersionLog
 from detnewton.validation.ledger import ValidationResult, compute_snapshot_key
 
 MAX_CAUSE_LENGTH = 500
-REUSE_SECONDS = 1.0
-"""An attempt that starts reuses a listing that is younger than this."""
 SLOW_LISTING_SECONDS = 5.0
 """A listing that takes longer delays its retrain, which then yields to a queued one."""
 LISTING_TIMEOUT_SECONDS = 120.0
@@ -91,15 +88,13 @@ def identify_files(listing: WindowListing, verdicts: Mapping[str, ValidationResu
     ]
     causes = listing.skipped_snapshots | {name: verdict.cause for name, verdict in verdicts.items()}
     site_digests = newest.catalog.site_digests
+    older = {name: item for name, item in listing.reusable_snapshots.items() if name != newest.catalog.snapshot}
     return FileSet(
         snapshot_key=compute_snapshot_key(newest.catalog, settings),
         digest=compute_digest(encode_value((contents, select_snapshot_ages(list(catalogs), settings.half_life))))[:32],
         file_count=len(newest.files.entries),
-        window_keys={
-            name: compute_snapshot_key(snapshot.catalog, settings)
-            for name, snapshot in listing.reusable_snapshots.items()
-            if name != newest.catalog.snapshot
-        },
+        older_file_count=sum(len(snapshot.files.entries) for snapshot in older.values()),
+        window_keys={name: compute_snapshot_key(snapshot.catalog, settings) for name, snapshot in older.items()},
         stated_time=newest.catalog.stated_time,
         skipped_snapshots={name: cause[:MAX_CAUSE_LENGTH] for name, cause in causes.items()},
         suspended_sites=listing.spec.suspended_sites,
@@ -127,44 +122,50 @@ def identify_snapshots(state: ClusterState, request: TrainingRequest, listing: W
     return snapshots
 
 
+class _RequestListing(NamedTuple):
+    request: TrainingRequest
+    verdicts: Mapping[str, ValidationResult]
+    listing: WindowListing
+
+
 class WindowLister:
     """One leader term's listings."""
 
-    def __init__(self, config: DeploymentConfig, log: VersionLog, delegator: ListingDelegator) -> None:
+    def __init__(self, config: DeploymentConfig, log: VersionLog) -> None:
         self.durations = ListingDurations()
         self._config = config
         self._pending_count, self._failure_time = 0, -math.inf
         self._submissions: dict[bytes, asyncio.Future[WindowListing | None]] = {}
         """By encoded request: the listings of `list_new_request` in progress."""
         self._log = log
-        self._delegator = delegator
         self._catalogs = CatalogCache()
         self._restored: dict[tuple[str, str, str | None, tuple[str, ...]], dict[str, RestoredSnapshot]] = {}
         """By model, marker, weight column and suspended sites. Each is emptied when a retrain takes its tables."""
-        self._last_listings: dict[str, tuple[TrainingRequest, Mapping[str, ValidationResult], WindowListing]] = {}
-        """By model."""
+        self._last_listings: dict[tuple[str, bool], _RequestListing] = {}
+        """By `Retrain.target`."""
 
     @property
     def is_failing(self) -> bool:
         """Whether a listing has not returned yet, or one has failed recently."""
         return self._pending_count > 0 or time.monotonic() < self._failure_time + SLOW_LISTING_SECONDS
 
-    def get_recent_listing(self, retrain: Retrain) -> WindowListing | None:
-        last = self._last_listings.get(retrain.request.model)
-        if last is None or last[:2] != (retrain.request, retrain.attempt.verdicts):
+    def find_seal(self, retrain: Retrain) -> WindowListing | None:
+        """Return the listing of this term that has fixed the files of the retrain's attempt, if it is still known."""
+        last, files = self._last_listings.get(retrain.target), retrain.attempt.files
+        if (
+            last is None
+            or files is None
+            or (last.request, last.verdicts) != (retrain.request, retrain.attempt.verdicts)
+        ):
             return None
-        listing = last[2]
-        return listing if time.monotonic() - listing.finished_at < REUSE_SECONDS else None
+        is_same_version = last.listing.spec.table_version == files.table_version
+        return last.listing if is_same_version and identify_files(last.listing).digest == files.digest else None
 
     def take_restored_snapshots(self, model: str) -> list[RestoredSnapshot]:
         keys = [key for key in self._restored if key[0] == model]
         snapshots = [snapshot for key in keys for snapshot in self._restored[key].values()]
         self._restored |= {key: {} for key in keys}
         return snapshots
-
-    async def check_markers(self, listing: WindowListing) -> None:
-        """Raise `DataUnavailableError` unless the workers' mounts agree with the markers of `listing`."""
-        await self._delegator.markers.check_markers(listing.location, listing.marker, listing.snapshots)
 
     async def list_new_request(self, state: ClusterState, request: TrainingRequest) -> WindowListing:
         """A client repeats a request whose listing outlasts its timeout. Both use that listing, unless it fails."""
@@ -191,18 +192,11 @@ class WindowLister:
         The verdicts of `attempt` apply while its newest snapshot is unchanged.
         """
         verdicts = attempt.verdicts if attempt else {}
-        retrain = state.retrains.get(request.compute_id())
-        # Workers answer only under an assignment.
-        files = (
-            retrain.attempt.files if retrain and (attempt or retrain.attempt.state is RetrainState.RUNNING) else None
-        )
-        known_names = [request.snapshot.name, *files.window_keys] if files else []
+        trusts_cache = trusts_cache and request.publish  # No follow-up corrects a candidate.
         errors = []
         for marker in [request.settings.label_marker] if request.settings.label_marker else request.markers:
             try:
-                listing = await self._list_window(
-                    state, request, verdicts, known_names, marker, trusts_cache, table_version
-                )
+                listing = await self._list_window(state, request, verdicts, marker, trusts_cache, table_version)
                 break
             except IncompleteSnapshotError as error:
                 errors.append(error)
@@ -211,7 +205,7 @@ class WindowLister:
         key = compute_snapshot_key(listing.snapshots[0].catalog, request.settings)
         if verdicts and attempt and attempt.files and key != attempt.files.snapshot_key:
             return await self.list_files(state, request, trusts_cache=trusts_cache)
-        self._last_listings[request.model] = request, verdicts, listing
+        self._last_listings[request.model, request.publish] = _RequestListing(request, verdicts, listing)
         return listing
 
     async def _list_window(
@@ -219,7 +213,6 @@ class WindowLister:
         state: ClusterState,
         request: TrainingRequest,
         verdicts: Mapping[str, ValidationResult],
-        known_names: Iterable[str],
         marker: str,
         trusts_cache: bool,
         table_version: str | None,
@@ -239,16 +232,10 @@ class WindowLister:
                 if spec.settings.window > 1 and config.has_root and not config.trust_listing:
                     cached = await self._restore_snapshots(request, marker, markers, spec.suspended_sites) | cached
                 location = create_location(config, (markers | {marker}) - {""}, spec.suspended_sites)
-                checked = [] if trusts_cache else [cached[name] for name in known_names if name in cached]
                 try:
-                    async with self._delegator.check_snapshots(location, checked) as has_same_files:
-                        arguments = config, spec, marker, judge, cached, trusts_cache, markers, has_same_files
-                        list_files = partial(
-                            list_window, *arguments, table_version, request.files, list(model.snapshots)
-                        )
-                        listing = await run_in_daemon_thread(
-                            self.durations.measure_listing, spec, trusts_cache, list_files
-                        )
+                    arguments = config, spec, marker, judge, cached, trusts_cache, markers, table_version, request.files
+                    list_files = partial(list_window, *arguments, list(model.snapshots))
+                    listing = await run_in_daemon_thread(self.durations.measure_listing, spec, trusts_cache, list_files)
                 except IncompleteSnapshotError as error:
                     if path := await run_in_daemon_thread(_find_absent_root, location):
                         raise type(error)(f"the data root {path} does not exist on the leading replica") from error
@@ -271,7 +258,7 @@ class WindowLister:
             if stored := await read_stored_round(self._log, request):
                 settings, pattern = request.settings.get_data_settings(), request.pattern or derive_pattern(name) or ""
                 inspector = SnapshotInspector(
-                    self._config.snapshots, settings, marker, {}, (), markers, pattern, suspended_sites
+                    self._config.snapshots, settings, marker, {}, markers, pattern, suspended_sites
                 )
                 restored = await run_in_daemon_thread(restore_snapshots, stored, inspector, name)
             self._restored.setdefault(key, restored)

@@ -33,7 +33,9 @@ def prune_snapshot(location: DataLocation, snapshot: Snapshot, settings: DataSet
         shards = _select_shards(snapshot, settings, set(map(fold_name, table.schema.names)))
     digest = compute_digest(encode_value((catalog.digest, settings.where)))[:32]
     files = FileListing(_list_entries(shards))
-    return Snapshot(replace(catalog, shards=shards, digest=digest), files, b"", snapshot.is_marked, "")
+    return Snapshot(
+        replace(catalog, shards=shards, digest=digest), files, b"", snapshot.is_marked, "", snapshot.marker_identities
+    )
 
 
 def _list_entries(shards: list[ShardExpectation]) -> list[FileEntry]:

@@ -12,7 +12,7 @@ SNAPSHOT_POLL_SECONDS = 0.5
 
 
 async def observe_listing(term: LeaderTerm, request: TrainingRequest) -> Listing:
-    """Only an attempt that is sure to run may rely on cached catalogs, because it checks them meanwhile."""
+    """Only an attempt that is sure to run may rely on cached catalogs, because its publication checks them."""
     known = term.state.retrains.get(request.compute_id())
     is_new = known is None or not (known.is_finished or known.result)
     try:

@@ -1,10 +1,11 @@
 """What one snapshot consists of, and the evidence that this is all of it. Every function blocks."""
 
+import dataclasses
 import hashlib
 import math
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import groupby, islice
 from operator import attrgetter
@@ -29,6 +30,7 @@ from detnewton.datasets.manifest import (
     read_manifest_file,
     separate_block_lists,
 )
+from detnewton.datasets.markers import MarkerIdentities, has_withdrawn_marker, identify_markers
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import encode_array, encode_array_header, encode_value
@@ -82,6 +84,8 @@ class Snapshot:
     is_marked: bool
     manifest_digest: str
     """Of the sent manifest, or of the content of the stored ones."""
+    marker_identities: MarkerIdentities = dataclasses.field(default_factory=dict)
+    """They were the same before and after the listing."""
 
 
 def compute_snapshots_digest(identities: Sequence[bytes]) -> str:
@@ -120,14 +124,13 @@ class SnapshotInspector:
         settings: DataSettings,
         marker: str,
         known: Mapping[str, Snapshot],
-        cached_names: Iterable[str],
         other_markers: frozenset[str] = frozenset(),
         pattern: str = "",
         suspended_sites: tuple[str, ...] = (),
     ) -> None:
         """A snapshot must have the file `marker`, unless that is empty.
 
-        A `known` snapshot is not built again if it is unchanged. Those in `cached_names` are not listed either.
+        A `known` snapshot is not built again if it is unchanged.
         """
         self.location = create_location(config, (other_markers | {marker}) - {""}, suspended_sites)
         self._config = replace(
@@ -135,7 +138,7 @@ class SnapshotInspector:
         )
         self._settings = settings
         self._marker = marker
-        self._listings = {name: known[name].files for name in cached_names}
+        self._listings: dict[str, FileListing] = {}
         self._known = known
         self._pattern = pattern
 
@@ -158,6 +161,7 @@ class SnapshotInspector:
             shards = self._build_expectations([], sent_manifest, not sent_manifest)
             return _build_snapshot(name, FileListing(), shards, sent_manifest=sent_manifest)
         # The marker is read first: files that were listed before it appeared may be incomplete.
+        identities = self._identify_markers(name)
         is_marked = self.has_marker(name)
         if self._marker and not is_marked:
             raise IncompleteSnapshotError(f"snapshot {name!r} has no {self._marker} file yet")
@@ -173,10 +177,14 @@ class SnapshotInspector:
             if not (is_denied or (isinstance(error.__cause__, FileNotFoundError) and not has_directory)):
                 raise
             files = FileListing()
+        if has_withdrawn_marker(self.location, name, identities):
+            raise IncompleteSnapshotError(
+                f"the marker or the manifest of snapshot {name!r} changed while it was listed"
+            )
         manifest_digest = _compute_manifest_digest(sent_manifest, manifest_files)
         known = self._known.get(name)
         if known and (known.manifest_digest, known.is_marked, known.files) == (manifest_digest, is_marked, files):
-            return known
+            return dataclasses.replace(known, marker_identities=identities)
         stored_manifest = _decode_manifests(manifest_files, None if config.trust_listing else self._settings)
         entries, manifest = files.entries, sent_manifest or stored_manifest
         if is_marked and not (entries or manifest or config.shards):
@@ -192,9 +200,10 @@ class SnapshotInspector:
             _check_listed_shards(name, shards)
         shards = self._omit_other_weights(shards, manifest_files)
         stated_time = self._find_stated_time(name, manifest_files, stored_manifest, shards)
-        return _build_snapshot(
+        snapshot = _build_snapshot(
             name, files, shards, stored_manifest, sent_manifest, is_marked, manifest_digest, stated_time
         )
+        return dataclasses.replace(snapshot, marker_identities=identities)
 
     def list_snapshot(self, name: str) -> Snapshot:
         """Take the files present for the whole snapshot. Raise `InputError` if it evidently has others."""
@@ -217,18 +226,19 @@ class SnapshotInspector:
     def has_marker(self, name: str) -> bool:
         return has_marker(self.location, name, self._marker or SUCCESS_MARKER)
 
-    def has_same_metadata(self, snapshot: Snapshot) -> bool:
-        """Return whether its marker and its stored manifests are unchanged."""
+    def has_same_markers(self, snapshot: Snapshot) -> bool:
+        """Return whether its marker and its stored manifests are those with which it was sealed."""
         name = snapshot.catalog.snapshot
-        if self.has_marker(name) != snapshot.is_marked:
-            return False
-        return _compute_manifest_digest((), self._read_manifest_files(name)) == snapshot.manifest_digest
+        return self._identify_markers(name) == snapshot.marker_identities
 
     def assume_files(self, name: str, entries: Sequence[FileEntry]) -> None:
         """Use `entries`, which an earlier leader has listed, instead of listing the snapshot `name`."""
         is_local = all(entry.change_time_ns for entry in entries)
         fields = ((item.path, item.byte_count, int(item.version) if is_local else item.version) for item in entries)
         self._listings[name] = FileListing(entries, encode_array(fields))
+
+    def _identify_markers(self, name: str) -> MarkerIdentities:
+        return identify_markers(self.location, name, self._marker or SUCCESS_MARKER)
 
     def _find_stated_time(
         self,

@@ -1,6 +1,5 @@
 """Selecting and listing the snapshots of a retrain's window. Every function blocks."""
 
-import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -48,6 +47,8 @@ from detnewton.validation.ledger import ValidationResult
 
 REMOTE_THREAD_COUNT = 8
 """Local directories are listed by one thread: more would only contend for the GIL, also with the event loop."""
+MIN_CACHED_FILE_COUNT = 10_000
+"""Fewer files of older snapshots are listed for every retrain, which takes less than a wide-area round trip."""
 LOOKBACK_FACTOR = 2
 """A window of N is selected from the `LOOKBACK_FACTOR * N` snapshots that precede its newest one."""
 
@@ -72,8 +73,7 @@ class WindowListing:
     reusable_snapshots: dict[str, Snapshot]
     """The `cached_snapshots` for a later window with the same marker and weight column."""
     has_cached_snapshots: bool
-    finished_at: float
-    """Monotonic time."""
+    """Only the markers of some older snapshots were checked, so a file that was replaced under them is missed."""
 
 
 def list_window(
@@ -84,14 +84,13 @@ def list_window(
     cached_snapshots: Mapping[str, Snapshot] = {},
     trusts_cache: bool = True,
     other_markers: frozenset[str] = frozenset(),
-    has_same_files: Callable[[Catalog], bool] = lambda catalog: False,
     table_version: str | None = None,
     named_paths: Sequence[str] = (),
     recorded_names: Sequence[str] = (),
 ) -> WindowListing:
-    """List the newest snapshot, and the older ones. With `trusts_cache`, those in `cached_snapshots` are not listed.
+    """List the newest snapshot, and the older ones.
 
-    Nor is a cached one that `has_same_files`, unless its marker or its manifest has changed.
+    With `trusts_cache`, the older ones in a large `cached_snapshots` are not listed while their markers are unchanged.
     A table's older partitions take their spelling from the model's `recorded_names`.
     Raise `DataUnavailableError` that says what is missing, or `InputError` for an invalid layout or manifest.
     """
@@ -100,13 +99,13 @@ def list_window(
         raise InputError(f"window={window_size} needs snapshots.root, in which to find the older snapshots")
     pattern = spec.snapshot_pattern or derive_pattern(spec.snapshot) or ""
     can_recur = parse_logical_time(pattern, spec.snapshot) is None
-    cached_names = cached_snapshots.keys() - {spec.snapshot} if trusts_cache and not can_recur else set()
+    cached_file_count = sum(len(item.files.entries) for name, item in cached_snapshots.items() if name != spec.snapshot)
+    trusts_cache = trusts_cache and cached_file_count >= MIN_CACHED_FILE_COUNT
     inspector = SnapshotInspector(
         config,
         spec.settings.get_data_settings(),
         marker,
         cached_snapshots,
-        cached_names,
         other_markers,
         pattern,
         spec.suspended_sites,
@@ -129,7 +128,6 @@ def list_window(
             for name, logical_time in iterate_partitions(log, pattern, needed)
             if logical_time < (newest_time or 0)
         )
-        cached_names = set()
 
     def resolve_snapshot(name: str) -> Snapshot:
         assert log is not None
@@ -138,10 +136,6 @@ def list_window(
             raise error_type(f"the directory of partition {name!r} has no {marker} file (label_marker)")
         traces_compactions = not config.trust_listing
         return resolve_partition(log, inspector.location, name, spec.settings, traces_compactions=traces_compactions)
-
-    def is_unchanged(name: str) -> bool:
-        cached = cached_snapshots.get(name)
-        return cached is not None and has_same_files(cached.catalog) and inspector.has_same_metadata(cached)
 
     if named:
         newest = named
@@ -159,8 +153,6 @@ def list_window(
                 f"snapshot {spec.snapshot!r} has no {marker} file (label_marker), so its labels are not final"
             )
         newest = inspector.list_snapshot(spec.snapshot)
-    elif not spec.manifest and is_unchanged(spec.snapshot):
-        newest = cached_snapshots[spec.snapshot]
     else:
         newest = inspector.inspect_snapshot(spec.snapshot, spec.manifest)
     if config.has_root and not (named or log):
@@ -172,6 +164,7 @@ def list_window(
     trusts_older = window_size > 1 and config.trust_listing and not log and not inspector.has_marker(spec.snapshot)
     reusable = {} if spec.manifest or named or config.trust_listing else {spec.snapshot: newest}
     unreplaced_names: set[str] = set()
+    trusted_names: set[str] = set()
 
     def prune_files(snapshot: Snapshot) -> Snapshot:
         """A request's manifest is the coverage denominator as a whole."""
@@ -182,8 +175,9 @@ def list_window(
         try:
             if log:
                 snapshot = resolve_snapshot(name)
-            elif name in cached_names or is_unchanged(name):
+            elif trusts_cache and name in cached_snapshots and inspector.has_same_markers(cached_snapshots[name]):
                 snapshot = cached_snapshots[name]
+                trusted_names.add(name)
             elif trusts_older:
                 snapshot = inspector.list_snapshot(name)
             else:
@@ -236,8 +230,7 @@ def list_window(
         logical_times=logical_times,
         skipped_snapshots=skipped | unlisted,
         reusable_snapshots=reusable,
-        has_cached_snapshots=not cached_names.isdisjoint(reusable),
-        finished_at=time.monotonic(),
+        has_cached_snapshots=bool(trusted_names),
     )
 
 

@@ -24,13 +24,13 @@ from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import encode_value
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.legacy.mixed_releases import describe_settings_conflict
-from detnewton.nodes.coordinator.inputs.delegated_listing import ListingDelegator
 from detnewton.nodes.coordinator.inputs.snapshot_watch import watch_snapshots
 from detnewton.nodes.coordinator.leadership.clocks import PeerClocks
 from detnewton.nodes.coordinator.leadership.expected_workers import ExpectedWorkers
 from detnewton.nodes.coordinator.leadership.schedule import run_schedules
 from detnewton.nodes.coordinator.leadership.startup import load_state
 from detnewton.nodes.coordinator.leadership.term import UNAVAILABLE_ERRORS, LeaderTerm, TermEndedError
+from detnewton.nodes.coordinator.retrains.correction_watch import watch_corrections
 from detnewton.nodes.coordinator.retrains.driver import IdentityChangedError, MachineDriver
 from detnewton.nodes.coordinator.retrains.drivers import Drivers
 from detnewton.nodes.coordinator.retrains.return_watch import wait_for_return
@@ -103,7 +103,6 @@ class Leader:
         metrics: CoordinatorMetrics,
     ) -> None:
         self.hub = Hub(verifier, self)
-        self.delegator = ListingDelegator(self.hub)
         self.term: LeaderTerm | None = None
         self.expected_workers: ExpectedWorkers | None = None
         """Of the current or last term."""
@@ -148,8 +147,8 @@ class Leader:
             for worker in list_senders(message):
                 self.expected_workers.record_response(worker)
         if isinstance(message, ListingReport):
-            self.delegator.add_report(message)
-        elif not self._drivers.deliver_message(message) and isinstance(message, Submission):
+            return rejections
+        if not self._drivers.deliver_message(message) and isinstance(message, Submission):
             reason = RejectionReason.WRONG_RETRAIN if self.term else RejectionReason.NOT_LEADER
             rejections = [reject_contribution(entry, message.tag, reason) for entry in message.contributions]
         for rejection in rejections:
@@ -217,7 +216,7 @@ class Leader:
         try:
             await self._consensus.read_membership()
             state = await load_state(self._consensus.store, log, leadership.fence, self._config, self.decoder)
-            term = LeaderTerm(leadership, log, state, self._config, self._metrics, self.delegator, self.peer_clocks)
+            term = LeaderTerm(leadership, log, state, self._config, self._metrics, self.peer_clocks)
             self.expected_workers = ExpectedWorkers(self.hub, term)
             await term.execute_plan()
             for worker in self._early_departures:
@@ -238,6 +237,7 @@ class Leader:
                 ),
                 self._watch_partial_retrains(term),
                 self._send_preloads(term),
+                watch_corrections(term),
                 watch_snapshots(term),
                 run_schedules(term, self._schedule_problems),
                 self.expected_workers.run(),

@@ -87,7 +87,7 @@ def _is_listing_superseded(retrain: Retrain | None, listing: Listing, start_revi
 
 
 async def _add_listing(term: LeaderTerm, command: SubmitRetrain) -> SubmitRetrain:
-    """A new retrain checks its cached catalogs while it runs. A repetition may not run, so they are checked here."""
+    """A new retrain checks its cached catalogs after it has published. A repetition may not run, so it uses none."""
     request, retrain_id = command.request, command.request.compute_id()
     try:
         if retrain_id in term.state.retrains:

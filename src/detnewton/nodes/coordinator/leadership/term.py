@@ -25,7 +25,6 @@ from detnewton.control.transitions import apply_command
 from detnewton.errors import DetnewtonError
 from detnewton.formats.reports import Outcome, RetrainState, RoundSummary
 from detnewton.legacy.mixed_releases import describe_request_conflict
-from detnewton.nodes.coordinator.inputs.delegated_listing import ListingDelegator
 from detnewton.nodes.coordinator.inputs.listing import WindowLister
 from detnewton.nodes.coordinator.leadership.clocks import PeerClocks
 from detnewton.nodes.coordinator.reporting.retrain_lookup import summarize_round
@@ -68,7 +67,6 @@ class LeaderTerm:
         state: ClusterState,
         config: DeploymentConfig,
         metrics: CoordinatorMetrics,
-        delegator: ListingDelegator,
         peer_clocks: PeerClocks,
     ) -> None:
         self.epoch = leadership.epoch
@@ -79,7 +77,7 @@ class LeaderTerm:
         self.config = config
         self.peer_clocks = peer_clocks
         self.changes = ChangeNotifier()
-        self.lister = WindowLister(config, log, delegator)
+        self.lister = WindowLister(config, log)
         self.silence_histories: dict[tuple[str, int], SilenceHistory] = {}
         """Of the attempts that have yielded, by retrain id and attempt number."""
         self.requested_ids: set[str] = set()

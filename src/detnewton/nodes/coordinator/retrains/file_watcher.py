@@ -1,4 +1,4 @@
-"""A retrain's files: their catalogs, and the confirmation that the storage still holds them."""
+"""A retrain's files: the listing that seals them, and the listings that seal them again."""
 
 import asyncio
 from collections.abc import Callable
@@ -8,9 +8,10 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from detnewton.concurrency.notification import ChangeNotifier
-from detnewton.concurrency.tasks import run_in_daemon_thread, wait_for_event
+from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
 from detnewton.control.state import FileSet, Retrain
 from detnewton.datasets import listing as data_listing
+from detnewton.datasets.markers import MarkerIdentities, has_withdrawn_marker
 from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Window
@@ -43,14 +44,14 @@ SCHEMA_TIMEOUT_SECONDS = 2.0
 class FileWatcher:
     """Call `wait_for_window`, then keep `run` running. No method writes to the store, so any may be cancelled.
 
-    The files are *confirmed* if a listing that started after the last `request_check` has found them unchanged, and
-    no later one has found otherwise. A storage outage neither gives a confirmation nor revokes one.
+    The attempt's listing is its seal, and nothing is listed before a publication. The window is *resealed*, which
+    means listed again, only for a cause: see `require_reseal`, `suggest_reseal` and `run`.
     """
 
     def __init__(self, term: LeaderTerm, retrain: Retrain) -> None:
         assert retrain.attempt.files is not None
         self.waiting_reason = ""
-        """Why there is no window yet, or why the last check has not confirmed the files."""
+        """Why there is no window yet, or why the last reseal has not found the sealed files."""
         self.changed_files: FileSet | None = None
         """Those of the next attempt, once the window differs from the one that this attempt has fixed."""
         self.listing: WindowListing | None = None
@@ -58,23 +59,25 @@ class FileWatcher:
         self._location = create_location(term.config.snapshots)
         self._files = retrain.attempt.files
         self._retrain = retrain
-        self._is_check_requested = asyncio.Event()
+        self._is_reseal_due = asyncio.Event()
+        self._is_marker_check_due = asyncio.Event()
+        self._marker_identities: MarkerIdentities = {}
+        """Of the newest snapshot, at the last listing that found the sealed files."""
         self._request_count = 0
-        self._window_request_count = 0
-        """`_request_count` at the last request that covers the older snapshots."""
-        self._matched_request_count = 0
-        """`_request_count` at the start of the last listing that found the whole window unchanged."""
-        self._deleted_files: list[FileEntry] | None = None
-        """The files of the newest snapshot that are gone, if all others are confirmed. Otherwise None."""
+        """The calls of `require_reseal` and `suggest_reseal` so far."""
+        self._required_count = 0
+        """`_request_count` at the last `require_reseal`."""
+        self._answered_count = 0
+        """`_request_count` at the start of the last reseal that the storage has answered."""
+        self._is_storage_failing = False
+        """The last reseal has met an outage, or the current one is slow."""
+        self._deleted_files: list[FileEntry] | None = []
+        """The files of the newest snapshot that the last answered reseal lacked. None if it found other differences."""
         self._results = ChangeNotifier()
 
     async def wait_for_window(self) -> Window | None:
         """Return the window of the attempt, or None if `changed_files` is set instead."""
-        listing = self._term.lister.get_recent_listing(self._retrain)
-        if listing is not None and identify_files(listing).digest != self._files.digest:
-            listing = None
-        if listing is not None and listing.spec.table_version != self._files.table_version:
-            listing = None
+        listing = self._term.lister.find_seal(self._retrain)
         if self._files.table_version:
             return await self._wait_for_table(listing)
         while listing is None:
@@ -89,7 +92,8 @@ class FileWatcher:
                 return None
             if listing is None:
                 await asyncio.sleep(POLL_SECONDS)
-        self.listing = listing
+        self._is_storage_failing = False
+        self.listing, self._marker_identities = listing, listing.snapshots[0].marker_identities
         return await self._build_window(listing)
 
     async def _wait_for_table(self, listing: WindowListing | None) -> Window | None:
@@ -127,42 +131,68 @@ class FileWatcher:
                 self.changed_files = replace(identify_files(latest), unreadable_version=version)
 
     async def run(self, is_stalled: Callable[[], bool]) -> None:
-        """Check the files on request, and periodically while `is_stalled()` or the last check has failed."""
+        """Reseal on request, and periodically while `is_stalled()` or the last reseal has failed."""
+        await run_until_first_exit(self._run_reseals(is_stalled), self._run_marker_checks())
+
+    @property
+    def has_marker_file(self) -> bool:
+        """Whether a writer must withdraw a file before it changes the newest snapshot, which `check_marker` notices."""
+        assert self.listing is not None
+        return any(name == self.listing.marker for _, name in self._marker_identities)
+
+    def check_marker(self) -> None:
+        """Require a reseal if the newest snapshot's marker or manifest was withdrawn. Nothing waits for this check."""
+        self._is_marker_check_due.set()
+
+    def require_reseal(self) -> None:
+        """Let `wait_until_sealed` wait for a listing that starts after this call, however long the storage fails."""
+        self.suggest_reseal()
+        self._required_count = self._request_count
+
+    def suggest_reseal(self) -> None:
+        """Let `wait_until_sealed` wait for a listing that starts after this call, unless the storage fails."""
+        self._request_count += 1
+        self._is_reseal_due.set()
+
+    def is_sealed(self, is_included: Callable[[FileEntry], bool] = lambda entry: True) -> bool:
+        """Return whether no reseal is outstanding, and none has found the files changed or incomplete.
+
+        `is_included` tells whether the result depends on a file of the newest snapshot. Others may have been deleted.
+        """
+        if self.changed_files is not None:
+            return False
+        if self._files.table_version:  # A version is immutable.
+            return True
+        awaited_count = self._required_count if self._is_storage_failing else self._request_count
+        if self._answered_count < awaited_count or self._deleted_files is None:
+            return False
+        return not any(map(is_included, self._deleted_files))
+
+    async def wait_until_sealed(self, is_included: Callable[[FileEntry], bool] = lambda entry: True) -> bool:
+        """Return True once `is_sealed`, or False once `changed_files` is set. There is no timeout."""
+        while self.changed_files is None and not self.is_sealed(is_included):
+            await self._results.get_next_change().wait()
+        return self.changed_files is None
+
+    async def _run_reseals(self, is_stalled: Callable[[], bool]) -> None:
         while True:
-            is_requested = await wait_for_event(self._is_check_requested, POLL_SECONDS)
-            self._is_check_requested.clear()
+            is_requested = await wait_for_event(self._is_reseal_due, POLL_SECONDS)
+            self._is_reseal_due.clear()
             if self._files.table_version:
                 if self.changed_files is None and is_stalled():
                     await self._replace_unreadable_version()
             elif self.changed_files is None and (is_requested or self.waiting_reason or is_stalled()):
-                await self._check_files()
-                self._results.notify_waiters()
+                await self._reseal_window()
+            self._results.notify_waiters()
 
-    def request_check(self, *, covers_older: bool = True) -> None:
-        """Revoke the confirmation, so that it needs a later listing. The check runs in the background.
-
-        Unless it `covers_older`, older snapshots may change once they are confirmed, or rewrites could starve it.
-        """
-        self._request_count += 1
-        if covers_older:
-            self._window_request_count = self._request_count
-        self._deleted_files = None
-        self._is_check_requested.set()
-
-    async def wait_until_confirmed(self, is_included: Callable[[FileEntry], bool] = lambda entry: True) -> bool:
-        """Return True once the files are confirmed, or False once `changed_files` is set. There is no timeout.
-
-        `is_included` tells whether the result depends on a file of the newest snapshot. Others may have been deleted.
-        """
-        if self._files.table_version:  # A version is immutable.
-            return self.changed_files is None
-        if self._request_count == 0:
-            self.request_check()
-        while self.changed_files is None:
-            if self._deleted_files is not None and not any(map(is_included, self._deleted_files)):
-                return True
-            await self._results.get_next_change().wait()
-        return False
+    async def _run_marker_checks(self) -> None:
+        while await self._is_marker_check_due.wait():
+            self._is_marker_check_due.clear()
+            if self.listing and (identities := self._marker_identities):
+                arguments = self.listing.location, self.listing.spec.snapshot, identities
+                with suppress(DetnewtonError):  # An outage withdraws nothing.
+                    if await run_in_daemon_thread(has_withdrawn_marker, *arguments):
+                        self.require_reseal()
 
     def take_restored_snapshots(self) -> list[RestoredSnapshot]:
         return self._term.lister.take_restored_snapshots(self._retrain.request.model)
@@ -180,7 +210,8 @@ class FileWatcher:
         reason = f"waiting for the storage: the listing of {spec.snapshot!r} has taken more than {seconds:.0f} s"
 
         def report_slow_listing() -> None:
-            self.waiting_reason = self.waiting_reason or reason
+            self.waiting_reason, self._is_storage_failing = self.waiting_reason or reason, True
+            self._results.notify_waiters()
 
         timer = asyncio.get_running_loop().call_later(seconds, report_slow_listing)
         try:
@@ -190,30 +221,23 @@ class FileWatcher:
         finally:
             timer.cancel()
 
-    async def _check_files(self) -> None:
+    async def _reseal_window(self) -> None:
         assert self.listing is not None
         request_count = self._request_count
         try:
             current = await self._list_storage()
-            is_unchanged = identify_files(current).digest == self._files.digest
-            if is_unchanged:
-                self._matched_request_count = request_count
-            elif 0 < self._window_request_count <= self._matched_request_count < request_count:
-                is_unchanged = _list_digests(current)[0] == _list_digests(self.listing)[0]
-            if is_unchanged or self._has_lost_files(current):
-                await self._term.lister.check_markers(current)
         except DetnewtonError as error:
             self._set_waiting_reason(error)
-            if isinstance(error, IncompleteSnapshotError | InputError):  # The storage has answered.
-                self._deleted_files = None
+            self._is_storage_failing = not isinstance(error, IncompleteSnapshotError | InputError)
+            if not self._is_storage_failing:
+                self._deleted_files, self._answered_count = None, request_count
             return
-        deleted_files: list[FileEntry] | None = []
-        if is_unchanged:
-            self.waiting_reason = ""
-        elif not self._compare_files(current):
-            self._deleted_files = None  # Revoke the confirmation before other tasks can run.
-            deleted_files = await run_in_daemon_thread(_find_deleted_files, self.listing, current)
-        self._deleted_files = deleted_files if request_count == self._request_count else None
+        self._is_storage_failing, self._answered_count = False, request_count
+        if self._compare_files(current):
+            self._deleted_files, self._marker_identities = [], current.snapshots[0].marker_identities
+        else:
+            self._deleted_files = None  # Other tasks run during the comparison.
+            self._deleted_files = await run_in_daemon_thread(_find_deleted_files, self.listing, current)
 
     def _compare_files(self, listing: WindowListing) -> bool:
         """Return whether `listing` has the files of the attempt. If not, set `waiting_reason` or `changed_files`."""

@@ -87,6 +87,8 @@ class RetrainRunner:
         self._delay_time = self._first_round_time = math.inf
         self._activity_time = self._planning_time = -math.inf
         self._is_confirming = False
+        self._missing_names: set[str] = set()
+        """The shards and files that some round of this run has lacked."""
         self._snapshots: list[SnapshotId] = []
         self._content: RecordContent | None = None
         """The last one that was executed."""
@@ -289,20 +291,20 @@ class RetrainRunner:
             await asyncio.sleep(self._driver.timer_seconds)
 
     async def _confirm_files(self, files: FileWatcher, missing_names: list[str]) -> bool:
-        """Return whether the storage still holds the files, other than the missing ones. False if interrupted."""
+        """Return whether the seal still holds, apart from missing files. False if interrupted."""
         names = set(missing_names)
 
         def is_included(entry: FileEntry) -> bool:
             return names.isdisjoint((entry.shard, entry.path))
 
         self._is_confirming = True
-        if is_confirmed := await wait_for_first(files.wait_until_confirmed(is_included), self._wait_for_interruption()):
+        if is_confirmed := await wait_for_first(files.wait_until_sealed(is_included), self._wait_for_interruption()):
             self._is_confirming = False
         return bool(is_confirmed)
 
     async def _save_outcome(self, outcome: Outcome, files: FileWatcher) -> None:
         await self._driver.refresh_progress()
-        files.request_check()  # A file that is being replaced looks invalid.
+        files.require_reseal()  # A file that is being replaced looks invalid.
         if await self._confirm_files(files, []):
             if files.listing and (verdicts := self._find_unusable_snapshots(files.listing, outcome)):
                 raise UnfitSnapshotsError(verdicts, is_permanent=False)
@@ -334,14 +336,14 @@ class RetrainRunner:
     async def _commit_round(self, decision: CloseRound, files: FileWatcher) -> bool:
         """Return True once the closed round is saved or discarded, and False if that is interrupted.
 
-        A round with an outcome waits for listings of the root and of the workers' disks that begin after its close.
+        A round with an outcome waits for any reseal that is under way.
         """
         await self._save_content(decision)
         start_time = time.monotonic()
         draft, seconds = await self._driver.build_commit(), time.monotonic() - start_time
-        is_confirmed, needs_check = self.is_renewing, decision.has_new_rows
-        if draft.record.outcome is not None and not (is_confirmed or needs_check):
-            files.request_check(covers_older=not self.retrain.attempt.follows_older_change)
+        is_confirmed, needs_check = self.is_renewing, False
+        if not self.is_renewing:
+            self._start_reseal(decision, draft, files)
         while True:
             async with self._term.lock_writes(self.retrain.target):
                 version = await self._term.log.get_next_version()
@@ -356,7 +358,7 @@ class RetrainRunner:
                     await self._save_commit(draft.set_version(version), seconds)
             if needs_check:
                 needs_check = False
-                files.request_check()  # Any earlier, it would delay the next request.
+                files.require_reseal()
             if is_saved:
                 return True
             if not (is_confirmed := await self._confirm_files(files, draft.record.model.missing_shards)):
@@ -365,6 +367,21 @@ class RetrainRunner:
                 return is_current is not None
             await self._save_registrations()
             await self._save_content(decision)
+
+    def _start_reseal(self, decision: CloseRound, draft: CommitDraft, files: FileWatcher) -> None:
+        """Start the reseal or the check of the marker that a closed round calls for.
+
+        A file that is being replaced looks invalid, unfit or absent. Without a marker, only a listing shows a writer.
+        """
+        outcome, missing_names = draft.record.outcome, set(draft.record.model.missing_shards)
+        has_failed = outcome is not None and outcome.state is not RetrainState.PUBLISHED
+        has_new_omissions = not missing_names <= self._missing_names
+        self._missing_names |= missing_names
+        is_unprotected = decision.has_new_rows and not files.has_marker_file
+        if has_failed or has_new_omissions or is_unprotected:
+            files.suggest_reseal()
+        else:
+            files.check_marker()
 
     async def _save_commit(self, draft: CommitDraft, combine_seconds: float) -> None:
         """The next request goes out first, so that the workers compute while the version is saved.
