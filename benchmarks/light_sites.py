@@ -15,7 +15,6 @@ from benchmarks.light_workers import (
     ONE_WAY_SECONDS,
     ROW_BYTES,
     SharedRows,
-    answer_listing_request,
     describe_loaded_split,
     scale_evaluation,
 )
@@ -164,10 +163,6 @@ class ScriptedHub:
     def set_request(self, request, reference_blob, slot):
         for worker in self._workers.values():
             worker.set_request(request, reference_blob, time.monotonic())
-
-    def send_listing_request(self, request):
-        worker = self._workers[request.worker]
-        answer_listing_request(request, worker.assignment, worker.workload, worker.send_message)
 
     def is_subscribed(self, _worker):
         return True

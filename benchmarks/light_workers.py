@@ -30,7 +30,6 @@ from detnewton.optimizer.task import RoundTask, Term
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
 from detnewton.security.credentials import load_worker_credentials
 from detnewton.security.http import create_session
-from detnewton.training.retrain.messages import ListingReport
 from detnewton.training.scheduler.messages import FileInventory, Inventory, ShardFingerprints, SnapshotFingerprints
 
 SPEC = SyntheticSpec(shard_count=1, rows_per_shard=12_000, feature_count=400, click_rate=0.2)
@@ -83,19 +82,6 @@ def fingerprint_holding(file_inventory):
         fingerprint = PAGED_PREFIX + format_fingerprint(file.byte_count, "0" * 16)
         shards.setdefault(file.shard, ShardFingerprints({})).files[file.path] = fingerprint
     return SnapshotFingerprints(file_inventory.digest, file_inventory.digest, shards)
-
-
-def answer_listing_request(request, assignment, workload, send_message):
-    """Report each snapshot as unchanged, after the time that its listing would take. No benchmark changes one."""
-    if request.marker_query:
-        votes = dict.fromkeys(request.marker_query.sampled_paths, True)
-        report = ListingReport(request.worker, request.check_id, "", request.site, None, votes)
-        asyncio.get_running_loop().call_later(2 * ONE_WAY_SECONDS, send_message, report)
-    for count, snapshot in enumerate(request.snapshots, 1):
-        digests = assignment.change_digests[assignment.snapshots.index(snapshot)]
-        report = ListingReport(request.worker, request.check_id, snapshot, request.site, digests)
-        seconds = 2 * ONE_WAY_SECONDS + count * workload.file_count * LISTING_SECONDS
-        asyncio.get_running_loop().call_later(seconds, send_message, report)
 
 
 class SharedRows:
@@ -201,12 +187,7 @@ class TimedEngine:
 
 class LightWorker:
     def __init__(self, name, index, workload, rows, start_times):
-        self.uplink = Uplink(
-            self,
-            on_listing_request=lambda request: answer_listing_request(
-                request, self._session.assignment, workload, self.uplink.send_message
-            ),
-        )
+        self.uplink = Uplink(self)
         self._name, self._index, self._start_times = name, index, start_times
         self._file_inventory = workload.build_holding(index)
         self._fingerprints = fingerprint_holding(self._file_inventory)

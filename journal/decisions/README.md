@@ -65,6 +65,7 @@
 - [CSV dialects](csv-dialects.md)
 - [A generator that 800 machines can run in place](synthetic-data.md)
 - [A pattern gives each snapshot name one logical time](snapshot-patterns.md)
+- [Sealing a snapshot once](sealed-manifest.md)
 - [Stating the time of a recurring name](stated-times.md)
 - [One authority for each shard's files](shard-registrations.md)
 - [Metadata that lists a directory's current files](table-metadata.md)

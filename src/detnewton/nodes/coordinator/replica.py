@@ -16,17 +16,14 @@ from detnewton.config.coordinator import CoordinatorConfig
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.control.errors import ApiError
 from detnewton.control.state import ClusterState
-from detnewton.formats.codec import encode_value
 from detnewton.nodes.coordinator.heartbeats import HeartbeatSender
 from detnewton.nodes.coordinator.inputs.mount_views import MountProbe
-from detnewton.nodes.coordinator.inputs.peer_markers import PeerMarkerCheck
 from detnewton.nodes.coordinator.inputs.root_probe import RootProbe
 from detnewton.nodes.coordinator.inputs.snapshots import create_location
 from detnewton.nodes.coordinator.leadership.handover import Reachability, resign_when_isolated
 from detnewton.nodes.coordinator.leadership.leader import Leader, LiveState
 from detnewton.nodes.coordinator.leadership.term import UNAVAILABLE_ERRORS
 from detnewton.nodes.coordinator.reporting.versions import TrainingDateCache
-from detnewton.nodes.marker_votes import MarkerVoter
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.storage.consensus.compatibility import CLUSTER_VERSION
 from detnewton.storage.consensus.service import Consensus
@@ -34,12 +31,10 @@ from detnewton.storage.errors import HistoryUnavailableError
 from detnewton.storage.log.entry import Channel
 from detnewton.storage.log.service import History
 from detnewton.storage.log.version_log import VersionLog
-from detnewton.training.retrain.messages import ListingRequest
 
 LIVE_STATE_PATH = "/peer/v1/coordinator/live"
 HEALTH_PATH = "/peer/v1/coordinator/health"
 REACHABILITY_PATH = "/peer/v1/coordinator/reachability"
-MARKERS_PATH = "/peer/v1/coordinator/markers"
 PEER_TIMEOUT_SECONDS = 1.0
 PEER_TIMEOUT = aiohttp.ClientTimeout(total=PEER_TIMEOUT_SECONDS)
 CONFIRMATION_RETRY_SECONDS = 0.1
@@ -74,11 +69,9 @@ class Replica:
     _unanswered_since: float = math.inf
     _root_probe: RootProbe = field(default_factory=RootProbe)
     _mount_probe: MountProbe = field(default_factory=MountProbe)
-    _marker_voter: MarkerVoter = field(default_factory=MarkerVoter)
 
     async def run(self) -> None:
         """Recover, then follow the store and campaign. Runs until it is cancelled."""
-        self.leader.delegator.markers.peers = PeerMarkerCheck(lambda: self.consensus.peer_urls, self._fetch_votes)
         await self.consensus.wait_until_ready()
         async with (
             self.history.open_log(self.consensus.store) as log,
@@ -224,21 +217,13 @@ class Replica:
         pairs = ((name, body) for name, body in zip(names, bodies, strict=True) if body)
         return {self.identity.name: own} | {name: msgspec.json.decode(body, type=Reachability) for name, body in pairs}
 
-    async def collect_marker_votes(self, request: ListingRequest) -> dict[str, bool]:
-        return await self._marker_voter.collect_votes(create_location(self.config.snapshots), request)
-
-    async def _fetch_votes(self, name: str, request: ListingRequest) -> dict[str, bool] | None:
-        """A replica of release 0.5.0 lacks the route, and so abstains."""
-        response = await self._request_peer(name, MARKERS_PATH, encode_value(request))
-        return msgspec.json.decode(response.body, type=dict[str, bool]) if response else None
-
     async def _fetch_from_peer(self, name: str, path: str) -> bytes | None:
         return response.body if (response := await self._request_peer(name, path)) else None
 
-    async def _request_peer(self, name: str, path: str, body: bytes | None = None) -> _PeerResponse | None:
+    async def _request_peer(self, name: str, path: str) -> _PeerResponse | None:
         try:
-            method, url = "GET" if body is None else "POST", self.consensus.peer_urls[name] + path
-            async with self.peer_session.request(method, url, data=body, timeout=PEER_TIMEOUT) as response:
+            url = self.consensus.peer_urls[name] + path
+            async with self.peer_session.get(url, timeout=PEER_TIMEOUT) as response:
                 is_ok = response.status == HTTPStatus.OK
                 return _PeerResponse(await response.read(), response.headers["Date"]) if is_ok else None
         except (aiohttp.ClientError, TimeoutError, KeyError):  # The replica may have been removed.

@@ -222,16 +222,6 @@ class Acknowledgement(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     part_number: int
 
 
-class MarkerQuery(msgspec.Struct, frozen=True):
-    """Asks whether a worker's root has the markers that the leader's has."""
-
-    marker: str
-    completion: str
-    """`DataLocation.completion`"""
-    sampled_paths: dict[str, list[str]]
-    """By snapshot: the `FileEntry.path` of some of its files."""
-
-
 class ListingRequest(msgspec.Struct, frozen=True, tag=True):
     """Asks a worker to list snapshots of the root. If it is lost, the leader lists them itself."""
 
@@ -242,8 +232,6 @@ class ListingRequest(msgspec.Struct, frozen=True, tag=True):
     """With `snapshots.site_roots`, the site whose root is listed."""
     markers: frozenset[str]
     """`DataLocation.markers`"""
-    marker_query: MarkerQuery | None = None
-    """If set, `snapshots` is empty, and one report answers it."""
 
 
 class ListingReport(msgspec.Struct, frozen=True, tag=True):
@@ -255,8 +243,6 @@ class ListingReport(msgspec.Struct, frozen=True, tag=True):
     site: str | None
     change_digests: dict[str, str] | None
     """As in `Catalog`. None if the worker cannot list the root."""
-    marker_votes: dict[str, bool] = {}
-    """For a `MarkerQuery`: whether each snapshot has its marker. It omits those that the worker's root lacks."""
 
 
 WorkerMessage = Inventory | FingerprintReport | WorkerProgress | ListingReport | Submission

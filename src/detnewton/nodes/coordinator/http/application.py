@@ -16,7 +16,7 @@ from detnewton.nodes.coordinator.http import coefficients, models, monitoring, r
 from detnewton.nodes.coordinator.http.call import Call, create_error_response, create_json_response, decode_call
 from detnewton.nodes.coordinator.http.forwarding import WriteHandler, run_on_leader
 from detnewton.nodes.coordinator.leadership.term import UNAVAILABLE_ERRORS
-from detnewton.nodes.coordinator.replica import HEALTH_PATH, LIVE_STATE_PATH, MARKERS_PATH, REACHABILITY_PATH, Replica
+from detnewton.nodes.coordinator.replica import HEALTH_PATH, LIVE_STATE_PATH, REACHABILITY_PATH, Replica
 from detnewton.nodes.coordinator.replica_set import list_replica_urls
 from detnewton.nodes.dashboard.routes import get_dashboard_routes
 from detnewton.security.credentials import ReplicaCredentials
@@ -88,7 +88,6 @@ def create_application(replica: Replica, credentials: ReplicaCredentials) -> web
     application.router.add_get(LIVE_STATE_PATH, _bind_peer_route(replica, monitoring.get_live_state))
     application.router.add_get(HEALTH_PATH, _bind_peer_route(replica, monitoring.get_liveness))
     application.router.add_get(REACHABILITY_PATH, _bind_peer_route(replica, monitoring.get_reachability))
-    application.router.add_post(MARKERS_PATH, _bind_peer_route(replica, monitoring.vote_on_markers))
     application.add_routes([*replica.consensus.routes, *replica.history.get_routes(), *get_dashboard_routes()])
     replica.leader.hub.add_routes(application)
     return application

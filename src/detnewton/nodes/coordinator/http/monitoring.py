@@ -11,7 +11,6 @@ from detnewton.config.deployment import DeploymentConfig
 from detnewton.control.commands import SetSiteSuspension
 from detnewton.control.errors import ApiError
 from detnewton.control.state import ClusterState
-from detnewton.formats.codec import decode_value
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
@@ -28,7 +27,6 @@ from detnewton.nodes.coordinator.reporting.status import (
     read_models,
 )
 from detnewton.observability.metrics import METRICS_CONTENT_TYPE, ModelMetrics, ReplicaReadings
-from detnewton.training.retrain.messages import ListingRequest
 
 
 async def get_status(call: Call) -> web.Response:
@@ -142,9 +140,3 @@ async def get_reachability(call: Call) -> web.Response:
     if not (health := call.replica.get_health()).is_ready:
         raise ApiError(ErrorCode.UNAVAILABLE, health.reason)
     return create_json_response(await call.replica.measure_reachability("roots" in call.request.query))
-
-
-async def vote_on_markers(call: Call) -> web.Response:
-    """Peers only."""
-    request = decode_value(await call.request.read(), ListingRequest)
-    return create_json_response(await call.replica.collect_marker_votes(request))
