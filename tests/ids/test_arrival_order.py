@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.formats.codec import decode_value, encode_value
-from detnewton.id_optimizer.sums import IdSums, SumRemainders, add_id_sums
+from detnewton.id_optimizer.sums import SumRemainders, add_id_sums
 from detnewton.id_optimizer.task import build_id_task
 from detnewton.id_optimizer.update import apply_id_round
 from detnewton.id_optimizer.worker_step import IdWorkerStep
@@ -101,13 +101,9 @@ def test_total_is_the_exact_sum_rounded_once(rounds):
         assert list(total[name]) == list(map(math.fsum, zip(*(part[name] for part in parts), strict=True)))
 
 
-@pytest.mark.parametrize("has_remainders", [True, False], ids=["this release", "release 0.5.0"])
-def test_error_bounds_the_rounding_with_and_without_remainders(rounds, has_remainders):
-    """A leader of release 0.5.0 drops the remainders, and a relay of that release sends none."""
+def test_error_bounds_the_rounding_of_partial_sums(rounds):
     parts = [answer.id_sums for answer in rounds[1][2]]
     groups = [add_id_sums(parts[index::RELAY_COUNT], is_partial=True) for index in range(RELAY_COUNT)]
-    if not has_remainders:
-        groups = [replace(group, remainders=IdSums().remainders) for group in groups]
     for field, total in enumerate(add_id_sums(groups).gradients):
         terms = [part.gradients[field] for part in parts]
         distance = np.linalg.norm(total.decode_array() - sum(term.decode_array() for term in terms))

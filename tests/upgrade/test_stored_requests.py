@@ -1,17 +1,12 @@
-"""Requests that only one of this release and 0.5.0 reads. `write_release_0_5_requests.py` describes the fixtures."""
+"""Stored requests that this release refuses. `write_release_0_5_requests.py` describes the fixtures."""
 
-import json
 import tomllib
-from pathlib import Path
 
 import pytest
 import tomli_w
 
 from detnewton.config.deployment import load_config
 from detnewton.errors import InputError
-from detnewton.formats.settings import DataSettings
-from detnewton.legacy.mixed_releases import describe_settings_conflict
-from detnewton.row_filter.parser import parse_filter
 from testing.commands import run_command
 from testing.http import send_request
 from tests.upgrade.stored_clusters import audit_directory, restore_backup
@@ -22,19 +17,6 @@ CONDITION = "ts >= TIMESTAMP '2027-03-01T07-05'"
 @pytest.fixture
 def release():
     return "release_0_5"
-
-
-def test_conflicts_are_exactly_the_conditions_that_release_0_5_parses_differently(release):
-    results = set()
-    for condition, old_tree in json.loads((Path(__file__).parent / release / "conditions.json").read_text()).items():
-        try:
-            tree = repr(parse_filter(condition))
-        except ValueError:
-            continue
-        has_conflict = describe_settings_conflict(DataSettings(where=condition)) is not None
-        assert has_conflict == (tree != old_tree), condition
-        results.add((has_conflict, old_tree is None))
-    assert results == {(False, False), (True, False), (True, True)}
 
 
 def test_condition_that_this_release_refuses_fails_only_its_unfinished_retrain(

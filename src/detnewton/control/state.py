@@ -398,10 +398,10 @@ class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     """The values are all labels that were ever requested. The files have these columns, but they are no features.
 
     Release 0.5.0 stores a deleted model's label here under that model's name. The other keys begin with "/", as no
-    model's name does, so a leader of that release keeps and applies them.
+    model's name does.
     """
     has_all_labels: bool = False
-    """`reserved_labels` has those of release 0.5.0's retrains. A leader of that release drops this field."""
+    """`reserved_labels` has those of release 0.5.0's retrains."""
     deleted_samplings: dict[str, dict[str, SnapshotRecord]] = {}
     """By deleted model and snapshot name, with only `time` and the sampling fields, which describe the files."""
     retrains: dict[str, Retrain] = {}

@@ -76,8 +76,6 @@ class Window(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """The newest snapshot's other columns, as `fold_column_name` names them. None if `feature_names` is."""
     stored_id_columns: list[StoredIdColumn] | None = None
     """The types of the newest snapshot's columns of ids. None if `feature_names` is."""
-    supports_id_types: bool = True
-    """False while a replica may run release 0.5.0, which cannot read a model of format version 6."""
     row_group_byte_count: int = 0
     """Of the newest snapshot's largest splittable file, or 0 if it is unknown."""
     site_readers: dict[str, tuple[str, ...]] = {}

@@ -53,7 +53,7 @@ class IdSums(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     field_sums: dict[int, FieldSums] = {}
     """For those of `IdTask.list_profiled_ages` that have rows. Weights are those in the files."""
     remainders: SumRemainders | msgspec.UnsetType = msgspec.UNSET
-    """Only of a partial sum, so no record has them. A leader of release 0.5.0 ignores them."""
+    """Only of a partial sum, so no record has them."""
 
     def list_sparse_sums(self) -> list[SparseSum]:
         return [*self.gradients, *self.curvatures, *self.regression_sums]

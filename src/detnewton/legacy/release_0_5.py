@@ -12,7 +12,7 @@ from detnewton.formats.reports import RetrainState
 
 
 def upgrade_state(state: ClusterState, config: DeploymentConfig, now: float) -> ClusterState:
-    """Return `state` itself if it has them all. Every term calls this, because a leader of 0.5.0 may precede it."""
+    """Return `state` itself if it has them all. A state of release 0.5.0 or an earlier one lacks some."""
     draft = StateDraft(state, config, now)
     if not state.has_all_labels:
         reserve_labels(draft, _iterate_labels(state, config))

@@ -57,7 +57,7 @@ def _find_column(name: str, selected: dict[str, IdColumn]) -> IdColumn:
 def assign_id_types(encoding: Encoding, stored_columns: Collection[StoredIdColumn] | None) -> Encoding:
     """Give each column of ids one type. A column that is also a feature follows that feature's type.
 
-    `stored_columns` are those of the window's schemas. None keeps the untyped keys of release 0.5.0.
+    `stored_columns` are those of the window's schemas. None, for unknown schemas, assigns no type.
     """
     if stored_columns is None or not encoding.id_fields:
         return encoding

@@ -33,7 +33,6 @@ class Leader:
     def __init__(self, root):
         config = replace(CONFIG, snapshots=SnapshotSettings(root=str(root)))
         self.term = LeaderTerm(Mock(), AsyncMock(), ClusterState(), config, Mock(), ListingDelegator(HUB), Mock())
-        self.term.log.get_cluster_version = Mock(return_value=0)
         self.term.log.load_resume_state.return_value = ResumeState(
             published_model=None, checkpoint=None, previous_checkpoint=None, reference_blob=None
         )

@@ -68,12 +68,12 @@ class Pool:
         location = DataLocation(**self.get_roots(name))
         return None if name in self.silent_names else await MarkerVoter().collect_votes(location, request)
 
-    def add_worker(self, *absent_patterns, site="east", is_private=False, has_old_release=False):
+    def add_worker(self, *absent_patterns, site="east", is_private=False):
         identity = WorkerIdentity(f"worker-{len(self.workers)}", site)
         self.copy_root(identity.name, absent_patterns)
         storage = Storage(DataLocation(**self.get_roots(identity.name)), identity, "_SUCCESS", is_private)
         self.responders[identity.name] = ListingResponder(storage, self.check.add_report)
-        self.workers.append(SimpleNamespace(identity=identity, has_old_release=has_old_release))
+        self.workers.append(SimpleNamespace(identity=identity))
 
     def get_workers(self):
         return self.workers
@@ -129,9 +129,8 @@ async def test_marker_that_most_readers_lack_is_refused(tmp_path, workers):
         ([[], ["hour-2"], ["hour-2"]], {}),
         ([[MARKER, "hour-2/part-[01].parquet"]], {}),
         ([[MARKER]], {"is_private": True}),
-        ([[MARKER]], {"has_old_release": True}),
     ],
-    ids=["no_worker", "tie", "stale_workers", "partial_copy", "data_directory", "old_release"],
+    ids=["no_worker", "tie", "stale_workers", "partial_copy", "data_directory"],
 )
 async def test_stale_minority_and_copies_do_not_refuse_a_marker(tmp_path, workers, options):
     pool = Pool(tmp_path)
@@ -184,15 +183,13 @@ async def test_objection_stands_while_its_worker_is_paused_and_ends_when_it_has_
     await pool.check_markers()
 
 
-@pytest.mark.parametrize("is_rolled_back", [False, True])
-async def test_objection_ends_after_a_rollback_or_the_growth_of_the_pool(tmp_path, monkeypatch, is_rolled_back):
+async def test_objection_ends_after_the_growth_of_the_pool(tmp_path, monkeypatch):
     monkeypatch.setattr(marker_check, "MAX_VOTER_COUNT", 1)
     pool = Pool(tmp_path)
     pool.add_worker(MARKER)
     with pytest.raises(IncompleteSnapshotError):
         await pool.check_markers()
     (tmp_path / "worker-0" / MARKER).touch()
-    pool.workers[0].has_old_release = is_rolled_back
     for _ in range(10):
         pool.add_worker(is_private=True)
     await pool.check_markers()
@@ -248,8 +245,8 @@ async def test_objectors_that_answer_first_do_not_outvote_a_slower_majority(tmp_
 
 @pytest.mark.parametrize(
     ("patterns", "options"),
-    [([], {"is_private": True}), ([], {"has_old_release": True}), (["hour-2"], {})],
-    ids=["data_directory", "old_release", "absent_directory"],
+    [([], {"is_private": True}), (["hour-2"], {})],
+    ids=["data_directory", "absent_directory"],
 )
 @pytest.mark.parametrize(
     ("peers", "is_refused"),
@@ -348,15 +345,6 @@ async def test_departed_site_does_not_block_its_snapshot(tmp_path):
         await pool.check_markers()
     del pool.workers[0]
     await pool.check_markers()
-
-
-async def test_paused_voter_does_not_block_workers_of_the_old_release(tmp_path, monkeypatch):
-    monkeypatch.setattr(marker_check, "ANSWER_TIMEOUT_SECONDS", 0.01)
-    pool = Pool(tmp_path)
-    pool.add_worker()
-    pool.add_worker(has_old_release=True)
-    pool.responders.clear()
-    assert await pool.check_markers() is None
 
 
 async def test_silent_workers_confirm_nothing(tmp_path, monkeypatch):

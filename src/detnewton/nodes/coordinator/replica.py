@@ -229,7 +229,6 @@ class Replica:
         return await self._marker_voter.collect_votes(create_location(self.config.snapshots), request)
 
     async def _fetch_votes(self, name: str, request: ListingRequest) -> dict[str, bool] | None:
-        """A replica of release 0.5.0 lacks the route, and so abstains."""
         response = await self._request_peer(name, MARKERS_PATH, encode_value(request))
         return msgspec.json.decode(response.body, type=dict[str, bool]) if response else None
 

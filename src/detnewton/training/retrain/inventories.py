@@ -118,11 +118,7 @@ def find_stored_id_columns(window: Window, workers: Collection[Worker]) -> list[
     if window.stored_id_columns is not None:
         return window.stored_id_columns
     inventories = [worker.inventory for worker in workers if worker.inventory and _get_verified_names(worker)]
-    return list(dict.fromkeys(column for inventory in inventories for column in inventory.stored_id_columns or ()))
-
-
-def ignores_id_types(worker: Worker) -> bool:
-    return worker.inventory is not None and worker.inventory.stored_id_columns is None
+    return list(dict.fromkeys(column for inventory in inventories for column in inventory.stored_id_columns))
 
 
 def _get_verified_names(worker: Worker) -> list[str] | None:

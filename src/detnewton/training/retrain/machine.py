@@ -50,7 +50,6 @@ from detnewton.training.retrain.inventories import (
     choose_feature_names,
     find_stored_id_columns,
     find_unselected_names,
-    ignores_id_types,
 )
 from detnewton.training.retrain.members import Members
 from detnewton.training.retrain.messages import Assignment
@@ -170,10 +169,6 @@ class RetrainMachine:
         )
         comparisons = list(map(planner.create_comparison, catalogs, registries))
         self.members = Members(self.assignment, planner, comparisons, timing, self._submit_time, now)
-        encodings = (
-            item.encoding for item in (start.published_model, self._parent and self._parent.checkpoint) if item
-        )
-        self.members.has_typed_keys = any(item.has_typed_keys for item in encodings if item)
         self._copies = self.members.copies
         self._instructions: deque[Instruction] = deque()
         self._unpacked_paths: set[str] = set()
@@ -461,13 +456,8 @@ class RetrainMachine:
         table.find_indices(())  # It computes the keys.
         return table, checkpoint.layout_id
 
-    def _find_stored_id_columns(self) -> list[StoredIdColumn] | None:
-        """Return None while nodes of release 0.5.0 take part, so that all nodes use that release's types."""
-        window, workers = self._start.window, self.members.workers.values()
-        has_old_worker = any(worker.is_connected and ignores_id_types(worker) for worker in workers)
-        if (has_old_worker or not window.supports_id_types) and not self.members.has_typed_keys:
-            return None
-        return [*find_stored_id_columns(window, workers), *self._loaded_id_columns]
+    def _find_stored_id_columns(self) -> list[StoredIdColumn]:
+        return [*find_stored_id_columns(self._start.window, self.members.workers.values()), *self._loaded_id_columns]
 
     def _update_id_types(self, supervisor: Supervisor, current: Round) -> bool:
         """Return whether the round has counted a file that changes an `id_type`, so that the retrain starts again."""
@@ -501,7 +491,6 @@ class RetrainMachine:
         start, settings = self._start, self._start.spec.settings
         if encoding and encoding.id_fields and (conflict := settings.describe_id_conflict()):
             raise InputError(conflict)
-        self.members.has_typed_keys |= bool(encoding and encoding.has_typed_keys)
         reference_blob = start.previous_reference_blob or start.reference_blob
         previous = _load_parent(start.previous_checkpoint, reference_blob)
         initial_model = start.initial_model or (start.published_model if settings.warm_start else None)

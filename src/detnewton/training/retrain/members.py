@@ -6,7 +6,7 @@ from detnewton.formats.settings import TimingSettings
 from detnewton.training.retrain.collector import compare_tags
 from detnewton.training.retrain.confirmation import RegistrationConfirmer
 from detnewton.training.retrain.copies import CopyCheck
-from detnewton.training.retrain.inventories import InventoryWait, ignores_id_types
+from detnewton.training.retrain.inventories import InventoryWait
 from detnewton.training.retrain.messages import (
     Acknowledgement,
     Assignment,
@@ -51,8 +51,6 @@ class Members:
         self.is_urgent = False
         """An event may allow the next step at once."""
         self.has_started = False
-        self.has_typed_keys = False
-        """The retrain or the model in service has ids or categories that a worker of release 0.5.0 cannot compute."""
         self.memory_wait_seconds: dict[int, float] = {}
         """By round number: the total time for which the coverage has needed an absent worker's memory limit."""
         self._memory_check_time: float | None = None
@@ -146,10 +144,6 @@ class Members:
         ):
             return RejectionReason.UNAUTHORIZED
         worker.set_inventory(inventory, file_inventories)
-        if self.has_typed_keys and ignores_id_types(worker):
-            worker.error = (
-                f"worker {worker.name!r} or its relay runs release 0.5.0, which lacks this model's id types: upgrade it"
-            )
         self._planner.memory_limits.record_worker(worker)
         for snapshot in self.copies.add_inventory(worker):
             self._replies.append(

@@ -122,7 +122,7 @@ class RoundRequest(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True
     vectors: dict[str, bytes] = {}
     """The long vectors that `id_task` names, by digest."""
     vector_byte_count: int | msgspec.UnsetType = msgspec.UNSET
-    """Their total, by which a worker refuses them before it fetches any. Records and release 0.5.0 omit it."""
+    """Their total, by which a worker refuses them before it fetches any. Records omit it."""
     holds_rows: bool = False
     """A worker whose memory is full evicts nothing, and reports `needs_memory`. Records omit it."""
     is_pilot: bool = False

@@ -47,8 +47,8 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, t
     """Of its files of the newest snapshot, if the assignment asks for them."""
     unselected_names: list[str] = []
     """The other columns of those files, as `fold_column_name` names them."""
-    stored_id_columns: list[StoredIdColumn] | None = None
-    """The types of their columns of ids. None if the worker or its relay runs release 0.5.0, which ignores id types."""
+    stored_id_columns: list[StoredIdColumn] = []
+    """The types of those files' columns of ids."""
     schema_paths: list[str] = []
     """Files that have `feature_names`. If they are copies, one of them must be verified."""
     row_group_byte_count: int = 0
@@ -60,7 +60,7 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, t
     """Why it could not list its files, or read any schema."""
     is_input_error: bool = False
     sequence_number: int = 0
-    """It rises with each that a process sends, since two paths may reorder them. 0 from release 0.5.0 or its relays."""
+    """It rises with each that a process sends, since two paths may reorder them."""
 
 
 class ShardFingerprints(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -89,7 +89,7 @@ class MarkerCheck:
             for name in poll.snapshots:
                 self._check_votes(poll, site, name, marker)
         is_unanswered = any(poll.voter_count for poll in polls) and not any(poll.votes for poll in polls)
-        if is_unanswered and not any(worker.has_old_release for worker in self._hub.get_workers()):
+        if is_unanswered:
             raise DataUnavailableError(f"no worker has checked its {marker} file within {ANSWER_TIMEOUT_SECONDS:.0f} s")
         await asyncio.gather(
             *(self._check_peers(location, marker, marked, *pair) for pair in zip(sites, polls, strict=True))
@@ -110,10 +110,10 @@ class MarkerCheck:
             await self.peers.check_markers(ListingRequest("", "", [], site, location.markers, query))
 
     def _check_votes(self, poll: _Poll, site: str | None, snapshot: str, marker: str) -> None:
-        """A worker's objection stands until it answers again, runs release 0.5.0, or has left while others remain."""
+        """A worker's objection stands until it answers again, or has left while others remain."""
         objectors = self._objectors.pop((site, snapshot, marker), set()) - poll.votes.keys()
         if objectors and (workers := self._hub.get_workers()):
-            objectors &= {worker.identity.name for worker in workers if not worker.has_old_release}
+            objectors &= {worker.identity.name for worker in workers}
         objectors |= poll.list_workers(snapshot, False)
         if len(objectors) > (marked_count := len(poll.list_workers(snapshot, True))):
             self._objectors[site, snapshot, marker] = objectors
@@ -148,7 +148,7 @@ class MarkerCheck:
         return poll
 
     def _rank_voters(self, location: DataLocation, site: str | None) -> list[str]:
-        identities = (worker.identity for worker in self._hub.get_workers() if not worker.has_old_release)
+        identities = (worker.identity for worker in self._hub.get_workers())
         names = (x.name for x in identities if site in (None, x.site) and x.site not in location.suspended_sites)
         names = (name for name in names if not self._hub.is_silent(name))
         return sorted(names, key=lambda name: compute_digest(name.encode()))

@@ -23,7 +23,6 @@ from detnewton.control.state import ClusterState, Retrain
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import encode_value
 from detnewton.formats.reports import Outcome, Progress, RetrainState
-from detnewton.legacy.mixed_releases import describe_settings_conflict
 from detnewton.nodes.coordinator.inputs.delegated_listing import ListingDelegator
 from detnewton.nodes.coordinator.inputs.snapshot_watch import watch_snapshots
 from detnewton.nodes.coordinator.leadership.clocks import PeerClocks
@@ -128,12 +127,7 @@ class Leader:
     def handle_connect(self, worker: ConnectedWorker) -> None:
         if self.expected_workers:
             self.expected_workers.record_response(worker.identity.name)
-        if not self._can_read_preload(worker):
-            self.hub.set_preload(None)
         self._drivers.connect_worker(worker.identity)
-
-    def _can_read_preload(self, worker: ConnectedWorker) -> bool:
-        return not (worker.has_old_release and describe_settings_conflict(self._config.training))
 
     def handle_disconnect(self, worker: ConnectedWorker) -> None:
         if self.term and self.expected_workers:
@@ -272,8 +266,7 @@ class Leader:
             if not (self._runners or term.state.list_running()):
                 self._clear_commit_problem()
                 settings = self._config.training.get_data_settings()
-                is_readable = all(map(self._can_read_preload, self.hub.get_workers()))
-                self.hub.set_preload(Preload([snapshot], settings) if snapshot and is_readable else None)
+                self.hub.set_preload(Preload([snapshot], settings) if snapshot else None)
             await wait_for_first(ended.wait(), _wait_for_change(term, attrgetter("preloaded_snapshot"), snapshot))
 
     async def _watch_partial_retrains(self, term: LeaderTerm) -> None:

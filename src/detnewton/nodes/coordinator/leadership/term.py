@@ -10,7 +10,6 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from detnewton.api import ErrorCode
 from detnewton.concurrency.locks import PriorityLock
 from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.concurrency.tasks import start_task
@@ -18,19 +17,16 @@ from detnewton.config.deployment import DeploymentConfig
 from detnewton.control import commands
 from detnewton.control.attempts import decide_outcome
 from detnewton.control.documents import encode_changes
-from detnewton.control.errors import ApiError
 from detnewton.control.planning import Observations, apply_plan
 from detnewton.control.state import ClusterState, Retrain
 from detnewton.control.transitions import apply_command
 from detnewton.errors import DetnewtonError
 from detnewton.formats.reports import Outcome, RetrainState, RoundSummary
-from detnewton.legacy.mixed_releases import describe_request_conflict
 from detnewton.nodes.coordinator.inputs.delegated_listing import ListingDelegator
 from detnewton.nodes.coordinator.inputs.listing import WindowLister
 from detnewton.nodes.coordinator.leadership.clocks import PeerClocks
 from detnewton.nodes.coordinator.reporting.retrain_lookup import summarize_round
 from detnewton.observability.metrics import CoordinatorMetrics
-from detnewton.storage.consensus.compatibility import REQUESTS_CLUSTER_VERSION
 from detnewton.storage.consensus.election import Leadership
 from detnewton.storage.consensus.store import Condition, StoreError
 from detnewton.storage.errors import CommitRejectedError, HistoryUnavailableError
@@ -156,7 +152,6 @@ class LeaderTerm:
     ) -> None:
         async with self.lock_writes(target):
             if (state := apply_plan(self.state, observations, self.config, time.time())) is not self.state:
-                self._check_new_requests(state)
                 await self._save_state(state)
 
     async def confirm_leadership(self) -> None:
@@ -210,22 +205,7 @@ class LeaderTerm:
 
     def _compute_state(self, command: commands.Command) -> ClusterState:
         now = time.time()
-        state = apply_plan(apply_command(self.state, command, self.config, now), _NO_OBSERVATIONS, self.config, now)
-        self._check_new_requests(state)
-        return state
-
-    def _check_new_requests(self, state: ClusterState) -> None:
-        """A replica of release 0.5.0 that cannot decode one request fails on the whole state."""
-        if self.log.get_cluster_version() >= REQUESTS_CLUSTER_VERSION:
-            return
-        for retrain in state.retrains.values():
-            stored = self.state.retrains.get(retrain.id)
-            is_new = stored is None or stored.request != retrain.request
-            if is_new and (conflict := describe_request_conflict(retrain.request)):
-                raise ApiError(
-                    ErrorCode.CONFLICT,
-                    f"a replica may run release 0.5.0, which {conflict}, or first upgrade and start every replica",
-                )
+        return apply_plan(apply_command(self.state, command, self.config, now), _NO_OBSERVATIONS, self.config, now)
 
     async def _save_state(self, state: ClusterState) -> None:
         """An attempt starts while its start is saved. Its first commit follows that one under the lock."""

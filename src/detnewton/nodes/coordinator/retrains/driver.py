@@ -13,13 +13,11 @@ from msgspec.structs import replace
 
 from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
 from detnewton.datasets.fingerprint_cache import FingerprintCache, FingerprintRequest
-from detnewton.errors import InputError, format_names
 from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import Progress
 from detnewton.formats.settings import TimingSettings
 from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
-from detnewton.nodes.coordinator.retrains.release_conflicts import find_release_conflict
 from detnewton.nodes.coordinator.retrains.served_columns import add_unsampled_columns
 from detnewton.nodes.transport.hub import Hub
 from detnewton.numerics.parallel import map_in_threads
@@ -89,8 +87,6 @@ class MachineDriver:
         self._machine_lock = asyncio.Lock()
         self._suspended_sites: tuple[str, ...] = ()
         """Their workers take no part."""
-        self._release_conflict: str | None = None
-        """Why a node of release 0.5.0 cannot read the assignment."""
         self._wakeup = asyncio.Event()
         self._measurements: asyncio.Queue[Measure] = asyncio.Queue()
         self._unhashed_files: list[tuple[str, FileEntry]] = []
@@ -110,11 +106,8 @@ class MachineDriver:
 
     def connect_worker(self, identity: WorkerIdentity) -> None:
         """`run` raises `IdentityChangedError` if the machine knows `identity.name` with another identity."""
-        release_error = self._find_release_error()
 
         def add_member(members: Members, now: float) -> None:
-            if release_error:
-                raise release_error
             known = members.workers.get(identity.name)
             new_fields = identity.site, identity.shard, identity.is_designated
             if known and (old_fields := (known.site, known.shard, known.is_designated)) != new_fields:
@@ -126,19 +119,6 @@ class MachineDriver:
                 members.connect_worker(identity, now)
 
         self.add_event(add_member)
-
-    def _has_old_workers(self) -> bool:
-        return any(worker.has_old_release for worker in self._hub.get_workers())
-
-    def _find_release_error(self) -> InputError | None:
-        """A node that cannot decode an assignment closes its connection, and so takes part in no retrain."""
-        workers = self._hub.get_workers() if self._release_conflict else []
-        if names := sorted(worker.identity.name for worker in workers if worker.has_old_release):
-            return InputError(
-                f"the workers {format_names(names)} or their relays run release 0.5.0, which "
-                f"{self._release_conflict}, or first upgrade or stop them"
-            )
-        return None
 
     def take_decision(self) -> CloseRound | Finish | None:
         decision, self._decision = self._decision, None
@@ -178,14 +158,9 @@ class MachineDriver:
             if not start.table_blobs:  # A resumed retrain adopts the tables of its own checkpoint.
                 adopt_table = partial(self._planner.adopt_table, snapshot.catalog, settings, table, worker_count)
                 await asyncio.get_running_loop().run_in_executor(_EXECUTOR, adopt_table)
-        self._release_conflict = await find_release_conflict(start.spec, files, self._has_old_workers())
         start = dataclasses.replace(await add_unsampled_columns(start, files), priority=self._priority)
-        if self._has_old_workers():  # Its inventory may follow the plan.
-            start = dataclasses.replace(start, window=replace(start.window, supports_id_types=False))
         arguments = start, self._timing, self._planner, len(self._hub.get_workers()), time.monotonic()
         machine = await asyncio.get_running_loop().run_in_executor(_EXECUTOR, machine_type, *arguments)
-        if release_error := self._find_release_error():
-            raise release_error
         self._suspended_sites = start.spec.suspended_sites
         for worker in self._hub.get_workers():
             if worker.identity.site not in self._suspended_sites:

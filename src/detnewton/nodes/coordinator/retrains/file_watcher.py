@@ -32,7 +32,6 @@ from detnewton.nodes.coordinator.inputs.stored_window import RestoredSnapshot
 from detnewton.nodes.coordinator.inputs.window import WindowListing
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.readers.errors import DataUnavailableError, translate_read_errors
-from detnewton.storage.consensus.compatibility import ID_TYPES_CLUSTER_VERSION
 
 POLL_SECONDS = 1.0
 """The pause between two listings for a retrain that waits."""
@@ -274,7 +273,6 @@ class FileWatcher:
             feature_names=names or None,
             unselected_names=unselected_names if names else None,
             stored_id_columns=id_columns if names else None,
-            supports_id_types=self._term.log.get_cluster_version() >= ID_TYPES_CLUSTER_VERSION,
             row_group_byte_count=byte_count,
             site_readers=self._term.config.snapshots.site_readers,
         )
