@@ -1,4 +1,4 @@
-"""Measure the longest gaps in reads and publications during a rotation, an upgrade and faults of the replicas.
+"""Measure the longest gaps in reads and publications during a rotation and faults of the replicas.
 
 Three TLS replicas, a relay and two workers retrain without a pause, while real clients read and follow the model.
 The clients' record is checked against P2 and P4, and the replicas' files by `detnewton audit`.
@@ -24,7 +24,6 @@ from testing.commands import COMMAND
 from testing.rolling_deployment import REPLICAS, run_rolling_deployment
 from testing.shards import write_shards
 from testing.waiting import wait_until
-from tests.faults.harness.next_release import NEXT_RELEASE_COMMAND
 
 READERS = [f"reader-{index}" for index in range(4)]
 FOLLOWERS = [f"follower-{index}" for index in range(50)]
@@ -44,7 +43,6 @@ class Benchmark:
     def __init__(self, deployment):
         self.is_stopping = threading.Event()
         self._deployment = deployment
-        self._command = COMMAND
         self._observations = defaultdict(list)
         self._publications = []
         """The time at which the operator learned of each, and its version."""
@@ -88,13 +86,9 @@ class Benchmark:
     def rotate_credentials(self):
         for phase, suffix in (("prepare", ".next"), ("activate", ""), ("finish", "")):
             self._deployment.rotate_credentials(phase)
-            self._deployment.restart_nodes(self._operator, self._command)
+            self._deployment.restart_nodes(self._operator, COMMAND)
             self._create_clients(suffix)
             self.wait_for_publications(2)
-
-    def upgrade_nodes(self):
-        self._command = NEXT_RELEASE_COMMAND
-        self._deployment.restart_nodes(self._operator, self._command)
 
     def freeze_follower(self):
         self._freeze_processes(self._list_processes(self._list_replicas()[0]))
@@ -165,12 +159,12 @@ class Benchmark:
             assert item.model == saved[item.model.version] and item.model.converged, item
             known = max(version for published_time, version in self._publications if published_time < item.start_time)
             assert item.model.version >= known or not item.is_confirmed, f"{item} is below version {known}"
-        subprocess.run([*self._command, "audit", "--state-directory", self._deployment.directory / "state"], check=True)
+        subprocess.run([*COMMAND, "audit", "--state-directory", self._deployment.directory / "state"], check=True)
         print(f"{len(observations)} reads of {len(saved)} publications violate no promise")
 
 
 def main():
-    events = ["rotate_credentials", "upgrade_nodes", *(name for name in vars(Benchmark) if name.startswith("freeze"))]
+    events = ["rotate_credentials", *(name for name in vars(Benchmark) if name.startswith("freeze"))]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--events", nargs="+", choices=events, default=events)
     arguments = parser.parse_args()

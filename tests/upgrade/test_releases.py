@@ -134,6 +134,8 @@ def test_cluster_continues_from_a_state_directory(release, extract_fixture, stor
     report = audit_directory(state_directory)
     assert (report["version_count"], report["expired_count"]) == (reverted.version, 0)
     indexes = open_indexes(state_directory)
+    # Release 0.5.1 refuses a `cluster_version` above 2, and earlier ones support less.
+    assert max(index.state.head.cluster_version for index in indexes) > 2
     for encoded in iterate_chain(indexes):
         entry, stored_version = encoded.entry, json.loads(encoded.data)["format_version"]
         is_new = entry.version > max(responses[path]["version"] for path in responses if "/v1/rounds/" in path)

@@ -33,7 +33,6 @@ def add_skip_damaged_option(parser: argparse.ArgumentParser) -> None:
 
 
 def write_backup(arguments: argparse.Namespace) -> None:
-    from detnewton.control.documents import StateDecoder
     from detnewton.storage.backup.operations import create_backup
 
     report = create_backup(
@@ -41,7 +40,6 @@ def write_backup(arguments: argparse.Namespace) -> None:
         arguments.output,
         skips_damaged=arguments.skip_damaged,
         allows_stale=arguments.allow_stale,
-        decode_revision=lambda documents: StateDecoder().decode_state(documents).revision,
     )
     text = f"copied versions up to {report.version} ({report.byte_count} bytes of records) to {arguments.output}"
     print_result(report, "\n".join([text, *report.omissions]), as_json=arguments.json)

@@ -51,22 +51,16 @@ def create_backup(
     *,
     skips_damaged: bool = False,
     allows_stale: bool = False,
-    decode_revision: Callable[[Mapping[str, bytes]], int] | None = None,
 ) -> BackupReport:
     """Copy the history under `directory`, whose replicas may be running, into the empty `output_directory`.
 
     Every file is verified as it is read. One that is absent or corrupt is taken from another replica, or else fails
     the backup unless `skips_damaged`. So does a source that is not proven to be current, unless either option is set.
-    `decode_revision` gets the control state's documents, for the comparison with a replica of release 0.5.0.
     """
-
-    def read_revision(source: VersionIndex) -> int | None:
-        return decode_revision(_read_documents(source)) if decode_revision else None
-
     sources = _open_sources(directory, skips_damaged)
     with _create_history(output_directory) as target:
         try:
-            check_sources_current(sources, read_revision)
+            check_sources_current(sources)
             omissions = []
         except (HistoryUnavailableError, CorruptFileError) as error:
             if not (skips_damaged or allows_stale):

@@ -6,8 +6,7 @@ The disk of a stopped or cut-off replica does not show whether the others have c
 import asyncio
 import ssl
 import time
-from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Mapping, Sequence
 
 import aiohttp
 import msgspec
@@ -28,11 +27,10 @@ _POLL_INTERVAL_SECONDS = 0.05
 _INDEXING_TIMEOUT_SECONDS = 1.0
 _RETRY_INTERVAL_SECONDS = 0.5
 _MAX_REPLICA_COUNT = 5
-RevisionReader = Callable[[VersionIndex], int | None]
 """Returns the `revision` of a source's control state, or None if that is unknown."""
 
 
-def check_sources_current(sources: Sequence[VersionIndex], read_revision: RevisionReader) -> None:
+def check_sources_current(sources: Sequence[VersionIndex]) -> None:
     """Raise `HistoryUnavailableError` unless running replicas, or a majority of the disks, prove `sources` current.
 
     Advances the states of running sources. A backup is no part of a deployment, and needs no proof.
@@ -59,16 +57,16 @@ def check_sources_current(sources: Sequence[VersionIndex], read_revision: Revisi
         # A release that writes `own_name` acknowledges no change before the leader's index has it.
         indexing_names = {lists[x].own_name for x in current_names if x in lists and x.state.head.sequence_number}
         if replicas is None or not replicas.urls.keys() <= indexing_names:
-            _check_replica_set(sources, disks, current_names, replicas, read_revision)
+            _check_replica_set(sources, disks, current_names, replicas)
         else:
-            _check_successors(sources, replicas, read_revision)
+            _check_successors(sources, replicas)
 
 
-def _check_successors(sources: Sequence[VersionIndex], replicas: ReplicaList, read_revision: RevisionReader) -> None:
+def _check_successors(sources: Sequence[VersionIndex], replicas: ReplicaList) -> None:
     """A disk of each replica needs no proof, but all of them may have been replaced at the same addresses."""
     for health in asyncio.run(_fetch_healths(replicas, [])):
         if health.is_ready and not any(source.state.head.is_foreign_to(health.cluster_id) for source in sources):
-            _wait_for_changes(sources, health, read_revision)
+            _wait_for_changes(sources, health)
 
 
 def _check_replica_set(
@@ -76,7 +74,6 @@ def _check_replica_set(
     disks: Sequence[VersionIndex],
     names: Mapping[VersionIndex, str],
     replicas: ReplicaList | None,
-    read_revision: RevisionReader,
 ) -> None:
     """`names` has the replica of each of `disks` that counts. A replica counts once, and only if among `replicas`."""
     if replicas:
@@ -90,11 +87,11 @@ def _check_replica_set(
     committed_names = {name for disk, name in names.items() if disk.state.head.sequence_number}
     if has_all_disks and _wait_for_indexing(disks) is None:
         if replicas:
-            _check_successors(sources, replicas, read_revision)
+            _check_successors(sources, replicas)
         return
     if replicas and (answers := _collect_answers(replicas)):
         for health in answers[-1:] if answers[-1].is_ready else answers:
-            _wait_for_changes(sources, health, read_revision)
+            _wait_for_changes(sources, health)
         if answers[-1].is_ready:
             return
     elif not has_all_disks and len(committed_names) < compute_majority(replica_count):
@@ -168,10 +165,7 @@ def _collect_answers(replicas: ReplicaList) -> list[Health]:
 
 
 async def _fetch_healths(replicas: ReplicaList, unverified_names: list[str]) -> list[Health]:
-    """Return the unready answers of `/readyz`, and then one ready one, which covers everything saved before the call.
-
-    A ready answer without `root_digest` is returned only if no ready replica states one.
-    """
+    """Return the unready answers of `/readyz`, and then one ready one, which covers all that was saved before."""
     connector = aiohttp.TCPConnector(ssl=ssl.create_default_context(cadata=replicas.ca_certificate))
     answers: list[Health] = []
     async with aiohttp.ClientSession(connector=connector, timeout=_TIMEOUT) as session, asyncio.TaskGroup() as group:
@@ -180,11 +174,11 @@ async def _fetch_healths(replicas: ReplicaList, unverified_names: list[str]) -> 
         for answer in asyncio.as_completed(tasks):
             if (health := await answer) is not None:
                 answers.append(health)
-                if health.is_ready and health.root_digest:
+                if health.is_ready:
                     break
         for task in tasks:
             task.cancel()
-    return [item for item in answers if not item.is_ready] + [item for item in answers if item.is_ready][-1:]
+    return answers
 
 
 async def _fetch_health(
@@ -201,7 +195,7 @@ async def _fetch_health(
         return None
 
 
-def _wait_for_changes(sources: Sequence[VersionIndex], health: Health, read_revision: RevisionReader) -> None:
+def _wait_for_changes(sources: Sequence[VersionIndex], health: Health) -> None:
     if any(source.state.head.is_foreign_to(health.cluster_id) for source in sources):
         raise HistoryUnavailableError(
             f"a restore separates the source from {health.replica}, which has cluster_id {health.cluster_id}"
@@ -209,7 +203,7 @@ def _wait_for_changes(sources: Sequence[VersionIndex], health: Health, read_revi
     # The states were read before the answer. Restores up to release 0.5.0 could give two histories one id.
     if health.is_ready and any(source.state.head.sequence_number > health.sequence_number > 0 for source in sources):
         raise HistoryUnavailableError(f"a restore separates the source from {health.replica}, which has fewer commits")
-    if any(_has_other_commit(source, health, read_revision) for source in sources):
+    if any(_has_other_commit(source, health) for source in sources):
         raise HistoryUnavailableError(
             f"a restore separates the source from {health.replica}, which has another commit {health.sequence_number}"
         )
@@ -222,24 +216,12 @@ def _wait_for_changes(sources: Sequence[VersionIndex], health: Health, read_revi
         _reload_states(sources)
 
 
-def _has_other_commit(source: VersionIndex, health: Health, read_revision: RevisionReader) -> bool:
-    """Return whether `source` and `health` have the same `sequence_number`, but describe different commits.
-
-    Release 0.5.0 states no `root_digest`. It reads `latest_version` and `revision` after its confirmation and before
-    `sequence_number`, so they are those of a commit that `source` had indexed before the request.
-    """
+def _has_other_commit(source: VersionIndex, health: Health) -> bool:
+    """Return whether `source` and `health` have the same `sequence_number`, but describe different commits."""
     head = source.state.head
-    if head.sequence_number != health.sequence_number:
+    if head.sequence_number != health.sequence_number or not (health.is_ready or health.root_digest):
         return False
-    if health.root_digest:
-        return head.root_digest != health.root_digest
-    if not (health.is_ready and head.root_digest):
-        return False
-    if head.version != (health.latest_version or 0):
-        return True
-    with suppress(CorruptFileError):  # The copy reports a damaged document, and skips a superseded one.
-        return read_revision(source) not in (None, health.revision)
-    return False
+    return head.root_digest != health.root_digest
 
 
 def _describe_missing_changes(sources: Sequence[VersionIndex], health: Health) -> str | None:

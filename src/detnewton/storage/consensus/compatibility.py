@@ -1,28 +1,18 @@
 """Keeps replicas of incompatible releases apart.
 
-Replicas can share a cluster if each supports the `cluster_version` in its head. Releases before 0.5.0 have no such
-field. They use another number in the path of every consensus and archive request, so they execute none of them.
+`COMPATIBILITY_NUMBER` is in the path of every consensus and archive request, so replicas with different numbers
+execute none of each other's. `CLUSTER_VERSION` is in every commit, so an earlier release refuses the stored data.
 """
 
 from http import HTTPStatus
 
 from aiohttp import web
 
-MIN_CLUSTER_VERSION = 1
-"""That of a new cluster, whose replicas may run different releases."""
-CLUSTER_VERSION = 2
-"""The highest `cluster_version` that this release supports.
+CLUSTER_VERSION = 3
+"""Every commit stores it in the head, and a higher one is refused. Increment it in a release that changes a format."""
 
-A release that changes a peer message or a stored format increments this, and keeps writing those of the head's
-`cluster_version`. The `Appender` raises that once every replica reports support for the new one.
-"""
-ID_TYPES_CLUSTER_VERSION = 2
-"""From this one on, a model may have format version 6."""
-REQUESTS_CLUSTER_VERSION = 2
-"""From this one on, a stored request may have any `where` and `initial_model` that this release reads."""
-
-COMPATIBILITY_NUMBER = 8
-"""Constant since release 0.5.0: increment `CLUSTER_VERSION` instead. Release 0.1.0 has 1."""
+COMPATIBILITY_NUMBER = 9
+"""Increment it in a release that changes a message between replicas, or `CLUSTER_VERSION`."""
 
 PEER_PREFIX = f"/peer/v{COMPATIBILITY_NUMBER}"
 

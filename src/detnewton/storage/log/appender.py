@@ -4,8 +4,6 @@ import asyncio
 import secrets
 from collections.abc import Mapping
 
-from msgspec.structs import replace
-
 from detnewton.concurrency.tasks import start_task
 from detnewton.storage.consensus.store import Condition, Store, StoreError, Writes
 from detnewton.storage.errors import CommitRejectedError, HistoryUnavailableError
@@ -88,7 +86,6 @@ class Appender:
         The head is taken before the blobs are sent, so that a later collection fails the transaction.
         """
         changes = {name: data for name, data in writes.items() if self._follower.documents.get(name) != data}
-        head = replace(head, cluster_version=max(head.cluster_version, self._archive.get_common_cluster_version()))
         head, blobs = build_document_blobs(head.finalize_cluster_id(self._nonce), self._follower.root, changes)
         local, peers = self._archive.local, self._archive.peers
         await replicate_blobs({**blobs, **version_blobs}, local, peers, uses_reserve=not is_round)

@@ -3,7 +3,7 @@
 import msgspec
 
 from detnewton.storage.blobs.files import Digest, Document, decode_document
-from detnewton.storage.consensus.compatibility import CLUSTER_VERSION, MIN_CLUSTER_VERSION
+from detnewton.storage.consensus.compatibility import CLUSTER_VERSION
 from detnewton.storage.consensus.store import (
     Condition,
     Put,
@@ -21,8 +21,6 @@ INITIAL_CLUSTER_ID = "initial"
 """Of a deployment that release 0.5.0 or later has not restored."""
 PROVISIONAL_SUFFIX = "-"
 """Ends the `cluster_id` that a restore derives from its backup, which every restore of that backup shares."""
-_NONCE_CLUSTER_VERSION = 2
-"""From this one on, a commit appends a nonce to a provisional `cluster_id`."""
 _FORMAT_1_FIELDS = ("format_version", "version", "digest", "collection_count")
 
 
@@ -30,7 +28,8 @@ class Head(Document, frozen=True, kw_only=True):
     format_version: int = HEAD_FORMAT_VERSION
     cluster_id: str = INITIAL_CLUSTER_ID
     """Changed by a restore, and extended by the next commit. Heads with foreign ids have no order."""
-    cluster_version: int = MIN_CLUSTER_VERSION
+    cluster_version: int = 1
+    """The `CLUSTER_VERSION` of the release that made this commit."""
     sequence_number: int = 0
     """Incremented by every commit, with or without a version."""
     version: int = 0
@@ -70,8 +69,8 @@ class Head(Document, frozen=True, kw_only=True):
         return shorter_id != longer_id and not is_extension
 
     def finalize_cluster_id(self, nonce: str) -> "Head":
-        """Append `nonce` to a provisional `cluster_id`, unless a replica may still compare ids for equality."""
-        if self.is_provisional and self.cluster_version >= _NONCE_CLUSTER_VERSION:
+        """Append `nonce` to a provisional `cluster_id`."""
+        if self.is_provisional:
             return msgspec.structs.replace(self, cluster_id=self.cluster_id + nonce)
         return self
 
@@ -83,6 +82,7 @@ class Head(Document, frozen=True, kw_only=True):
         return msgspec.structs.replace(
             self,
             format_version=HEAD_FORMAT_VERSION,
+            cluster_version=CLUSTER_VERSION,
             sequence_number=self.sequence_number + 1,
             version=version,
             digest=digest,

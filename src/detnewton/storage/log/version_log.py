@@ -95,10 +95,6 @@ class VersionLog:
         """Notified after each new commit, and after a failed confirmation."""
         return self._follower.changes
 
-    def get_cluster_version(self) -> int:
-        """Return the `cluster_version` that the next commit would store."""
-        return max(self._follower.head.cluster_version, self._archive.get_common_cluster_version())
-
     def get_documents(self) -> Mapping[str, bytes]:
         """Return an immutable snapshot as of the same head as `get_channel`: the same object while it is unchanged."""
         return self._follower.documents

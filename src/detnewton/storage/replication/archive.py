@@ -10,7 +10,6 @@ from typing import TypeVar
 
 from detnewton.concurrency.tasks import start_task
 from detnewton.config.consensus import compute_majority
-from detnewton.storage.consensus.compatibility import CLUSTER_VERSION
 from detnewton.storage.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.storage.log.documents import Root, decode_root
 from detnewton.storage.log.entry import EncodedEntry
@@ -73,11 +72,6 @@ class Archive:
         """Return whether a majority has a `disk_problem`, and no reachable replica is without one."""
         states = [self.local.get_state(), *(peer.state for peer in self.peers if peer.state)]
         return len(states) >= compute_majority(len(self.peers) + 1) and all(item.has_disk_problem for item in states)
-
-    def get_common_cluster_version(self) -> int:
-        """Return the highest `cluster_version` that every replica supports, or 0 while one is unreachable."""
-        versions = (peer.state.supported_cluster_version if peer.state else 0 for peer in self.peers)
-        return min([CLUSTER_VERSION, *versions])
 
     async def read_blob(self, digest: str) -> bytes | None:
         """Return a blob, or None if a majority of replicas has no valid copy and no other replica sent one."""

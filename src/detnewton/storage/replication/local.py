@@ -12,7 +12,6 @@ from typing import Any, TypeVar
 from detnewton.concurrency.tasks import start_task
 from detnewton.config.history import HistoryConfig
 from detnewton.storage.blobs.files import Buffer
-from detnewton.storage.consensus.compatibility import CLUSTER_VERSION
 from detnewton.storage.consensus.recovery.evictions import Evictions
 from detnewton.storage.errors import CorruptFileError, HistoryUnavailableError, UploadTooLargeError
 from detnewton.storage.log.index import VersionIndex
@@ -62,7 +61,6 @@ class LocalArchive:
         return ReplicaState(
             inventory_token=self.inventory_token,
             head=state.head,
-            supported_cluster_version=CLUSTER_VERSION,
             version=state.version,
             digest=state.digest,
             expired_version=state.expired_version,

@@ -29,7 +29,6 @@ class ReplicaState(msgspec.Struct, frozen=True, kw_only=True):
     inventory_token: str
     """Changes when the process starts and when a recovering replica first asks for its inventory."""
     head: Head
-    supported_cluster_version: int
     version: int
     digest: Digest | None
     expired_version: int

@@ -1,4 +1,4 @@
-"""A backup compares its source with replicas of release 0.5.0, whose `/readyz` states no `root_digest`."""
+"""A backup compares its source with the `root_digest` that the replicas state in `/readyz`."""
 
 import asyncio
 from contextlib import AsyncExitStack
@@ -8,12 +8,8 @@ from aiohttp import web
 
 from detnewton.control.documents import encode_changes
 from detnewton.control.state import ClusterState
-from detnewton.storage.backup import staleness
-from detnewton.storage.backup.operations import create_backup
-from detnewton.storage.errors import HistoryUnavailableError
 from detnewton.storage.log.replica_list import ReplicaList
 from testing.commands import run_command
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.servers import serve_application
 from tests.storage.replicas import FENCE, publish_versions
 
@@ -56,44 +52,20 @@ async def run_backup(source, output_directory):
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])
-@pytest.mark.parametrize("difference", [{}, {"latest_version": 1}, {"revision": 6}, {"revision": 8}], ids=str)
-async def test_source_with_as_many_commits_needs_the_same_version_and_revision(
-    source, serve_answers, tmp_path, replica_count, difference
+@pytest.mark.parametrize("is_ready", [True, False])
+@pytest.mark.parametrize("is_same_root", [True, False])
+async def test_source_with_as_many_commits_needs_the_same_root(
+    source, serve_answers, tmp_path, replica_count, is_ready, is_same_root
 ):
-    await serve_answers(*[difference] * replica_count)
-    result = await run_backup(source, tmp_path / "backup")
-    assert result.returncode == bool(difference)
-    assert ("has another commit 3" in result.stderr) == bool(difference)
-
-
-@pytest.mark.parametrize(("is_ready", "is_same_root"), [(True, True), (True, False), (False, False)])
-async def test_ready_replica_with_a_root_digest_decides_although_it_answers_last(
-    source, serve_answers, tmp_path, monkeypatch, is_ready, is_same_root
-):
-    """An unready replica may itself run on the disk of an abandoned restore."""
-
-    async def fetch_in_order(session, name, *arguments):
-        if name == "2":
-            await has_first_answer.wait()
-        health = await fetch_health(session, name, *arguments)
-        has_first_answer.set()
-        return health
-
-    fetch_health, has_first_answer = staleness._fetch_health, asyncio.Event()
-    monkeypatch.setattr(staleness, "_fetch_health", fetch_in_order)
     root_digest = source.index.read_state().head.root_digest if is_same_root else "0" * 64
-    await serve_answers({}, {}, {"is_ready": is_ready, "root_digest": root_digest})
-    backup = asyncio.to_thread(create_backup, source.data_directory, tmp_path / "backup")
-    if is_same_root or not is_ready:
-        assert (await backup).omissions == []
-    else:
-        with pytest.raises(HistoryUnavailableError, match="has another commit 3"):
-            await backup
+    await serve_answers(*[{"is_ready": is_ready, "root_digest": root_digest}] * replica_count)
+    result = await run_backup(source, tmp_path / "backup")
+    assert result.returncode == (0 if is_same_root else 1), result.stderr
+    assert ("has another commit 3" in result.stderr) != is_same_root
 
 
-@expect_known_issue("release 0.5.0 states only counters without a token")
-async def test_source_of_another_history_with_equal_counters_is_refused(source, serve_answers, tmp_path):
+async def test_ready_replica_that_states_no_root_confirms_no_source(source, serve_answers, tmp_path):
     """Every history with 3 commits, 2 versions and revision 7 gives these answers, whatever its models."""
     await serve_answers({}, {}, {})
     result = await run_backup(source, tmp_path / "backup")
-    check_expectation(result.returncode == 1, result.stdout)
+    assert result.returncode == 1, result.stdout
