@@ -148,6 +148,7 @@
 - [10,000 readers](many-readers.md)
 - [Reads without a quorum, and the client's cache](reads-without-a-quorum.md)
 - [Rotation and upgrades one node at a time, and the Helm chart](rolling-changes.md)
+- [A cluster runs one release at a time](one-release-at-a-time.md)
 
 ## The code
 

@@ -1,5 +1,7 @@
 # Rotation and upgrades one node at a time, and the Helm chart
 
+Since release 0.6.0, an upgrade stops all nodes: see [one release at a time](one-release-at-a-time.md).
+
 ## Problem
 
 New credentials needed `init` and a restart of all nodes together, and each client failed until it had them. A worker of another
