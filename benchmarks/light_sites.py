@@ -5,16 +5,12 @@ Unlike those of `light_workers`, these workers have no sockets and no `Session`,
 
 import asyncio
 import itertools
-import math
 import time
 
 from msgspec.structs import replace
 
 from benchmarks.light_workers import (
-    FEATURE_NAMES,
-    ONE_WAY_SECONDS,
     ROW_BYTES,
-    SharedRows,
     answer_listing_request,
     describe_loaded_split,
     scale_evaluation,
@@ -24,7 +20,6 @@ from detnewton.nodes.transport.dialer import Dialer
 from detnewton.nodes.transport.frames import WorkerJoined
 from detnewton.nodes.transport.registry import ConnectedWorker
 from detnewton.nodes.transport.runtime import defer_full_collections, run_until_signal
-from detnewton.numerics.split_rows import warm_up_kernels
 from detnewton.security.credentials import load_relay_credentials, load_worker_credentials
 from detnewton.security.http import create_peer_session
 from detnewton.training.retrain.messages import Part, Submission, WorkerIdentity
@@ -38,7 +33,7 @@ class ScriptedWorker:
     """Loads its new splits of the newest snapshot one after another, and answers no sooner than a round lasts."""
 
     def __init__(self, name, workload, rows, send_message):
-        self.name, self.start_time = name, math.nan
+        self.name = name
         self.workload, self._rows, self.send_message = workload, rows, send_message
         self._seconds_per_byte = workload.load_seconds * workload.worker_count / workload.file_count
         self._seconds_per_byte /= workload.file_byte_count
@@ -53,21 +48,20 @@ class ScriptedWorker:
         self.assignment, self._allocation, self._request = assignment or self.assignment, None, None
 
     def send_inventory(self):
-        assignment, self.start_time = self.assignment, math.nan
+        assignment = self.assignment
         inventory = Inventory(
             retrain_id=assignment.retrain_id,
             assignment_number=assignment.number,
             worker=self.name,
             file_inventories=[FileInventory()] * len(assignment.snapshots),
             cached_keys=sorted(key for name in assignment.snapshots for key in self._snapshot_keys.get(name, ())),
-            feature_names=FEATURE_NAMES if assignment.needs_feature_names else None,
+            feature_names=self.workload.feature_names if assignment.needs_feature_names else None,
             thread_count=2,
         )
         self.send_message(inventory)
 
     def set_allocation(self, allocation, now):
         self._allocation, self._open_keys = allocation, None
-        self.start_time = now if math.isnan(self.start_time) else self.start_time
         for task in [task for task in allocation.tasks if task.split]:
             self._reported_keys.discard(task.key)
             if task.key not in self._byte_counts:
@@ -156,7 +150,7 @@ class ScriptedHub:
         for worker in self._workers.values():
             worker.set_assignment(assignment)
             if assignment:
-                asyncio.get_running_loop().call_later(2 * ONE_WAY_SECONDS, worker.send_inventory)
+                asyncio.get_running_loop().call_soon(worker.send_inventory)
 
     def send_allocation(self, allocation):
         self._workers[allocation.worker].set_allocation(allocation, time.monotonic())
@@ -182,15 +176,13 @@ class ScriptedHub:
     send_acknowledgement = send_rejection = set_preload = ignore_message
 
 
-def run_site(config, workload, site_index, start_times):
-    """`start_times` receives, by worker, when it began to load in the last retrain."""
-
+def run_site(config, workload, site_index, rows):
     async def serve_leader():
         urls, site = config.get_replica_urls(), f"site-{site_index}"
-        credentials = load_relay_credentials(config.security, config.relays[site_index].name)
+        credentials = load_relay_credentials(config.security, next(x.name for x in config.relays if x.site == site))
         relay, workers, join_messages = Relay(credentials.verifier, len(urls)), {}, {}
         relay.hub, token = ScriptedHub(workers, join_messages), load_worker_credentials(config.security, site).token
-        for index in (indices := range(site_index, workload.worker_count, workload.site_count)):
+        for index in range(site_index, workload.worker_count, workload.site_count):
             name = f"{site}:worker-{index}"
             workers[name] = ScriptedWorker(name, workload, rows, relay.handle_message)
             join_messages[name] = WorkerJoined(token, name, site, "0")
@@ -200,12 +192,8 @@ def run_site(config, workload, site_index, start_times):
             tasks.create_task(Dialer(session, relay.uplink, None).connect_replicas(urls))
             while True:
                 await asyncio.sleep(TICK_SECONDS)
-                for index, worker in zip(indices, workers.values(), strict=True):
+                for worker in workers.values():
                     worker.advance_time(time.monotonic())
-                    start_times[index] = worker.start_time
-
-    warm_up_kernels()
-    rows = SharedRows()
 
     async def serve_without_full_collections():
         with defer_full_collections():  # One would stop a whole site.

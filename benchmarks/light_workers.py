@@ -9,8 +9,9 @@ import contextlib
 import itertools
 import math
 import time
+from collections import deque
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, cached_property
 
 import numpy as np
 from msgspec.structs import replace
@@ -21,11 +22,11 @@ from detnewton.formats.codec import decode_value
 from detnewton.formats.fingerprints import PAGED_PREFIX, format_fingerprint
 from detnewton.formats.splits import FileEntry, SplitSummary
 from detnewton.nodes.transport.dialer import Dialer
-from detnewton.nodes.transport.runtime import run_until_signal
+from detnewton.nodes.transport.runtime import defer_full_collections, run_until_signal
 from detnewton.nodes.transport.uplink import Uplink
 from detnewton.nodes.worker.engine import PartResult, SplitProgress
 from detnewton.nodes.worker.session import Session, SessionMemory
-from detnewton.numerics.split_rows import build_split_rows, warm_up_kernels
+from detnewton.numerics.split_rows import build_split_rows
 from detnewton.optimizer.task import RoundTask, Term
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
 from detnewton.security.credentials import load_worker_credentials
@@ -33,14 +34,14 @@ from detnewton.security.http import create_session
 from detnewton.training.retrain.messages import ListingReport
 from detnewton.training.scheduler.messages import FileInventory, Inventory, ShardFingerprints, SnapshotFingerprints
 
-SPEC = SyntheticSpec(shard_count=1, rows_per_shard=12_000, feature_count=400, click_rate=0.2)
-FEATURE_NAMES = SPEC.get_feature_names()
+SHARED_ROW_COUNT = 12_000
+CLICK_RATE = 0.2
 ROW_BYTES = 1600
 FINGERPRINT_SECONDS = 0.003
 LISTING_SECONDS = 2e-5
 """Both are for one file."""
-ONE_WAY_SECONDS = 0.115
-"""An inventory is delayed by a wide-area round trip. No other message is."""
+CONNECT_INTERVAL_SECONDS = 0.005
+"""Between the connections of one process's workers."""
 
 
 @dataclass(frozen=True)
@@ -51,11 +52,20 @@ class Workload:
     file_count: int
     """Of one snapshot."""
     file_byte_count: int
-    window: int
+    feature_count: int
     load_seconds: float
     """For an even share of one snapshot."""
     round_seconds: float
-    has_hashes: bool = False
+
+    @cached_property
+    def spec(self):
+        return SyntheticSpec(
+            shard_count=1, rows_per_shard=SHARED_ROW_COUNT, feature_count=self.feature_count, click_rate=CLICK_RATE
+        )
+
+    @cached_property
+    def feature_names(self):
+        return self.spec.get_feature_names()
 
     def build_entry(self, index):
         site, name = f"site-{index % self.site_count}", f"part-{index:06}"
@@ -90,18 +100,18 @@ def answer_listing_request(request, assignment, workload, send_message):
     if request.marker_query:
         votes = dict.fromkeys(request.marker_query.sampled_paths, True)
         report = ListingReport(request.worker, request.check_id, "", request.site, None, votes)
-        asyncio.get_running_loop().call_later(2 * ONE_WAY_SECONDS, send_message, report)
+        asyncio.get_running_loop().call_soon(send_message, report)
     for count, snapshot in enumerate(request.snapshots, 1):
         digests = assignment.change_digests[assignment.snapshots.index(snapshot)]
         report = ListingReport(request.worker, request.check_id, snapshot, request.site, digests)
-        seconds = 2 * ONE_WAY_SECONDS + count * workload.file_count * LISTING_SECONDS
+        seconds = count * workload.file_count * LISTING_SECONDS
         asyncio.get_running_loop().call_later(seconds, send_message, report)
 
 
 class SharedRows:
-    def __init__(self):
-        rows = generate_shard(SPEC, 0)
-        self._rows = build_split_rows(rows.features[:, np.argsort(FEATURE_NAMES)], rows.labels)
+    def __init__(self, workload):
+        rows = generate_shard(workload.spec, 0)
+        self._rows = build_split_rows(rows.features[:, np.argsort(workload.feature_names)], rows.labels)
         self._tag, self._evaluations = None, {}
 
     def start_evaluation(self, request, reference_blob, is_supplement):
@@ -117,12 +127,12 @@ class SharedRows:
         task, rows = decode_value(request.task, RoundTask), [WeightedRows(0, self._rows, 1.0)]
         assert not task.pending, "a round closed early, and the shared contribution cannot settle its sums"
         own_task = replace(task, hessian_senders=["sender"] * bool(task.hessian_senders))
-        return task, *WorkerStep("sender", "", 1).evaluate(own_task, blob, 0, SPEC.rows_per_shard, rows, is_supplement)
+        return task, *WorkerStep("sender", "", 1).evaluate(own_task, blob, 0, SHARED_ROW_COUNT, rows, is_supplement)
 
 
 def scale_evaluation(evaluation, worker, row_count):
     """Return the contribution of `worker` for `row_count` rows, and its Hessian if the task expects one."""
-    (task, result, hessian), scale = evaluation, row_count / SPEC.rows_per_shard
+    (task, result, hessian), scale = evaluation, row_count / SHARED_ROW_COUNT
     terms, moments = scale * result.terms, np.append(scale * result.moments[:2], result.moments[2:])
     terms[Term.MOVEMENT :: Term.GRADIENT + task.dimension] /= scale
     hessian = scale * hessian if task.expects_hessian(worker, result.is_supplement) else None
@@ -131,14 +141,13 @@ def scale_evaluation(evaluation, worker, row_count):
 
 @cache
 def describe_loaded_split(row_count):
-    return SplitProgress(1.0, SplitSummary("0" * 32, *[row_count] * 5, SPEC.click_rate * row_count), None, True)
+    return SplitProgress(1.0, SplitSummary("0" * 32, *[row_count] * 5, CLICK_RATE * row_count), None, True)
 
 
 class TimedEngine:
     """Loads splits one after another. A part ends when its splits are loaded, and no sooner than a round lasts."""
 
     def __init__(self, name, workload, rows, on_result):
-        self.start_time = math.nan
         self._name, self._workload, self._rows, self._on_result = name, workload, rows, on_result
         self._loaded_paths, self._load_times, self._row_counts, self._progress, self._parts = set(), {}, {}, {}, {}
         self._seconds_per_row = workload.load_seconds * workload.worker_count / workload.file_count
@@ -156,7 +165,6 @@ class TimedEngine:
             if age == 0 and (key := (request.tag.retrain_id, split.file.path)) not in self._loaded_paths:
                 self._loaded_paths.add(key)
                 self._load_times[index] = end_time = end_time + self._seconds_per_row * self._row_counts[index]
-        self.start_time = time.monotonic() if math.isnan(self.start_time) else self.start_time
 
     def start_part(self, number, request, reference_blob, splits, is_supplement):
         self._parts[number] = splits
@@ -200,14 +208,15 @@ class TimedEngine:
 
 
 class LightWorker:
-    def __init__(self, name, index, workload, rows, start_times):
+    def __init__(self, name, index, workload, rows):
         self.uplink = Uplink(
             self,
             on_listing_request=lambda request: answer_listing_request(
                 request, self._session.assignment, workload, self.uplink.send_message
             ),
         )
-        self._name, self._index, self._start_times = name, index, start_times
+        self._name = name
+        self._feature_names = workload.feature_names
         self._file_inventory = workload.build_holding(index)
         self._fingerprints = fingerprint_holding(self._file_inventory)
         self._engine = TimedEngine(name, workload, rows, self._finish_part)
@@ -220,7 +229,6 @@ class LightWorker:
             return
         self.handle_request(None, None)
         if assignment:
-            self._engine.start_time = math.nan
             self._session = Session(self._name, assignment, self._engine, self._memory, self.uplink.send_message)
             inventory = Inventory(
                 retrain_id=assignment.retrain_id,
@@ -228,13 +236,13 @@ class LightWorker:
                 worker=self._name,
                 file_inventories=[self._file_inventory] * len(assignment.snapshots),
                 cached_keys=[key for key, (name, _) in self._memory.splits.items() if name in assignment.snapshots],
-                feature_names=FEATURE_NAMES if assignment.needs_feature_names else None,
+                feature_names=self._feature_names if assignment.needs_feature_names else None,
                 thread_count=2,
             )
-            asyncio.get_running_loop().call_later(2 * ONE_WAY_SECONDS, self._session.set_inventory, inventory)
+            asyncio.get_running_loop().call_soon(self._session.set_inventory, inventory)
             names = set(assignment.snapshots).difference(assignment.expected_fingerprint_snapshots)
             reports = dict.fromkeys(names if self._file_inventory.files else (), self._fingerprints)
-            seconds = 2 * ONE_WAY_SECONDS + FINGERPRINT_SECONDS * len(self._file_inventory.files or ())
+            seconds = FINGERPRINT_SECONDS * len(self._file_inventory.files or ())
             asyncio.get_running_loop().call_later(seconds, self._session.add_fingerprints, reports)
 
     def handle_allocation(self, allocation):
@@ -256,7 +264,6 @@ class LightWorker:
 
     def _finish_part(self, number, result):
         self._session.finish_part(number, result, time.monotonic())
-        self._start_times[self._index] = self._engine.start_time
 
     def _apply_event(self, method, *arguments):
         if self._session:
@@ -272,22 +279,29 @@ class LightWorker:
             )
 
 
-def run_workers(config, workload, indices, start_times):
-    """`start_times` receives, by worker, when it began to load in the last retrain."""
+def run_workers(config, workload, indices, rows, may_connect, connect_interval_seconds):
+    """Run the workers `indices`, spread evenly over their sites' relays. They connect once `may_connect` is set."""
 
     async def serve_leader():
         async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
+            stack.enter_context(defer_full_collections())
+            replica_urls, dialers = config.get_replica_urls(), []
             for index in indices:
                 site = f"site-{index % workload.site_count}"
                 credentials = load_worker_credentials(config.security, site, worker_name=f"worker-{index}")
-                relay_urls = config.get_relay_urls(site)
-                urls = relay_urls or config.get_replica_urls()
+                relay_urls = deque(config.get_relay_urls(site))
+                relay_urls.rotate(-(index // workload.site_count))
+                urls = [*relay_urls, *replica_urls]
                 session = create_session(credentials.token, credentials.ca_certificate_path, urls)
-                uplink = LightWorker(credentials.identity.name, index, workload, rows, start_times).uplink
+                uplink = LightWorker(credentials.identity.name, index, workload, rows).uplink
                 dialer = Dialer(await stack.enter_async_context(session), uplink, credentials.identity)
-                tasks.create_task(dialer.connect_relays(urls, []) if relay_urls else dialer.connect_replicas(urls))
-                await asyncio.sleep(0.005)  # Thousands of TLS handshakes at once would time out.
+                dialers.append((dialer, list(relay_urls)))
+            may_connect.wait()
+            for dialer, urls in dialers:
+                tasks.create_task(
+                    dialer.connect_relays(urls, replica_urls) if urls else dialer.connect_replicas(replica_urls)
+                )
+                if connect_interval_seconds:
+                    await asyncio.sleep(connect_interval_seconds)
 
-    warm_up_kernels()
-    rows = SharedRows()
     run_until_signal(serve_leader())

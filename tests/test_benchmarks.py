@@ -50,9 +50,14 @@ ARGUMENTS = {
     "id_scoring": "{directory} --ids 2600 --rows 10 --calls 5",
     "interval_coverage": "--rows 300 --samples 5 --population 2000",
     "leader_failover": "--trials 1 --faults kill --etcd-roles follower",
-    "leader_scale": "--workers 4 --files 8 --retrains 1 --worker-processes 1 --load-seconds 0.1 --round-seconds 0.1",
-    "leader_scale:scripted": "--scripted-sites --workers 4 --files 8 --window 2 --retrains 1 --load-seconds 0.1 "
-    "--round-seconds 0.1",
+    "leader_load": "--layout file-shards --workers 4 --sites 2 --files 8 --features 5 --retrains 1 --timeline "
+    "--worker-processes 1 --load-seconds 0.1 --round-seconds 0.1 --round-trip-ms 10 --faults kill-relay:1:0",
+    "leader_load:scripted": "--scripted --replicas 1 --workers 4 --sites 2 --files 8 --features 5 --window 2 "
+    "--retrains 1 --load-seconds 0.1 --round-seconds 0.1 --pollers dashboards:2:leader",
+    "leader_real_load": "--replicas 1 --sites 1 --workers 2 --rows 4000 --features 3 --files 4 --hours 2 --pause 0 "
+    "--designated",
+    "leader_real_load:models": "--replicas 1 --sites 1 --workers 1 --rows 4000 --features 3 --files 2 --models 2 "
+    "--pause 0",
     "many_readers": "--readers 20 --repeats 1 --retrains 1 --features 3",
     "replica_catch_up": "--hours 2 --features 3 --repeats 1",
     "month_of_retrains": "--retrains 2 --replicas 1 --manifest-shards 10",
