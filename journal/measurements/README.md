@@ -35,3 +35,5 @@
 - [An id model on 100 machines](full-size-ids.md)
 - [16 million ids through throttled relays, and 48 hours beyond memory](id-relays-and-48-hours.md)
 - [The long checks after the bug fixes](checks-after-fixes.md)
+- [The main job on 864 workers and an id model on 100, at release 0.5.1](full-size-0.5.1.md)
+- [Where the leader stops scaling, at release 0.5.1](scaling-limits-0.5.1.md)
