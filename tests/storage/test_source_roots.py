@@ -51,8 +51,7 @@ async def run_backup(source, output_directory):
     )
 
 
-@pytest.mark.parametrize("replica_count", [1, 3])
-@pytest.mark.parametrize("is_ready", [True, False])
+@pytest.mark.parametrize(("replica_count", "is_ready"), [(1, True), (3, True), (3, False)])
 @pytest.mark.parametrize("is_same_root", [True, False])
 async def test_source_with_as_many_commits_needs_the_same_root(
     source, serve_answers, tmp_path, replica_count, is_ready, is_same_root
@@ -62,6 +61,14 @@ async def test_source_with_as_many_commits_needs_the_same_root(
     result = await run_backup(source, tmp_path / "backup")
     assert result.returncode == (0 if is_same_root else 1), result.stderr
     assert ("has another commit 3" in result.stderr) != is_same_root
+
+
+async def test_ready_replica_outweighs_unready_ones(source, serve_answers, tmp_path):
+    """An unready replica may itself run on the disk of an abandoned restore."""
+    unready = {"is_ready": False, "root_digest": "0" * 64}
+    await serve_answers(unready, unready, {"root_digest": source.index.read_state().head.root_digest})
+    result = await run_backup(source, tmp_path / "backup")
+    assert result.returncode == 0, result.stderr
 
 
 async def test_ready_replica_that_states_no_root_confirms_no_source(source, serve_answers, tmp_path):

@@ -27,7 +27,6 @@ _POLL_INTERVAL_SECONDS = 0.05
 _INDEXING_TIMEOUT_SECONDS = 1.0
 _RETRY_INTERVAL_SECONDS = 0.5
 _MAX_REPLICA_COUNT = 5
-"""Returns the `revision` of a source's control state, or None if that is unknown."""
 
 
 def check_sources_current(sources: Sequence[VersionIndex]) -> None:
