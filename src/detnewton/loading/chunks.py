@@ -94,8 +94,10 @@ class Segment:
         """Return the labels, the weights, the offsets, which rows are held out, and which are selected."""
         with translate_read_errors(self.context):
             roles = self.roles.read_columns(self.span)
-            is_held_out = sample_rows(self.rows.start, len(self.rows), self.holdout_fraction, self.holdout_seed)
-            return *roles, is_held_out & self.is_selected, self.is_selected
+            return *roles, self.sample_holdout() & self.is_selected, self.is_selected
+
+    def sample_holdout(self) -> np.ndarray:
+        return sample_rows(self.rows.start, len(self.rows), self.holdout_fraction, self.holdout_seed)
 
     def read_segment_parts(self, name: str) -> list[SegmentColumn]:
         if not self.plan.segment_names[name]:

@@ -28,6 +28,7 @@ KERNEL_SIGNATURES = (
     ("summarize_columns", "flflfddd"),
     ("sketch_column", "ffdd"),
     ("sketch_column", "dddd"),
+    ("rewrite_row_groups", "BllllB"),
     ("read_footer", "Blllll"),
     ("summarize_values", "dld"),
     ("compute_curvatures", "fdd"),

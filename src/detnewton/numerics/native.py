@@ -32,6 +32,7 @@ _SOURCE_MODULES = (
     "numerics.jit.store_intrinsics",
     *(f"numerics.jit.{name}" for name in ("hessian_kernel", "kernels", "row_kernels", "sketch_kernel", "store_kernel")),
     *(f"readers.parquet.kernels.{name}" for name in ("checksum", "fields", "pages", "snappy", "thrift")),
+    *(f"readers.parquet.kernels.{name}" for name in ("footer_fields", "footers")),
 )
 _ENTRY_POINT_TYPE = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p)
 _CHECKSUM_BYTES = 32

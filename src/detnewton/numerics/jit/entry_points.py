@@ -21,7 +21,7 @@ from detnewton.numerics.jit import hessian_kernel, kernels, row_kernels, sketch_
 from detnewton.numerics.jit.compilation import create_target_machine
 from detnewton.numerics.jit.libraries import LIBRARIES
 from detnewton.numerics.layout import MAX_AXIS_COUNT
-from detnewton.readers.parquet.kernels import pages, thrift
+from detnewton.readers.parquet.kernels import footers, pages, thrift
 
 _KERNELS: dict[str, tuple[Any, tuple[int, ...]]] = {
     "store_columns": (store_kernel.store_columns, (2, 1, 1, 1, 1, 1, 1, 3, 2, 2, 1)),
@@ -33,6 +33,7 @@ _KERNELS: dict[str, tuple[Any, tuple[int, ...]]] = {
     "decode_chunks": (pages.decode_chunks, (2, 1, 2)),
     "sketch_column": (sketch_kernel.sketch_column, (1, 1, 1, 1)),
     "read_footer": (thrift.read_footer, (1, 0, 1, 2, 2, 1)),
+    "rewrite_row_groups": (footers.rewrite_row_groups, (1, 2, 1, 2, 2, 1)),
     "compute_curvatures": (row_kernels.compute_curvatures, (1, 1, 1)),
     "mark_extreme_rows": (row_kernels.mark_extreme_rows, (3, 1, 2, 1)),
     "measure_movement": (row_kernels.measure_movement, (1, 1, 1, 1)),
