@@ -2,7 +2,6 @@
 
 import io
 import random
-import zlib
 from contextlib import suppress
 from itertools import pairwise
 from unittest.mock import Mock, patch
@@ -24,17 +23,13 @@ from detnewton.readers.tables import count_rows, open_table
 from testing import object_store
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.tables import create_rows, train_model
+from tests.readers.hadoop_files import encode_checksums
 
 pytestmark = pytest.mark.usefixtures("isolate_client")
 
 JOB = "0b21d4a2-7c1e-4f0a-9d55-3e8a6c1f9b70"
 LINES = [b"x,label\n", *(b"%05d,1\n" % index for index in range(150))]
 """Each has 8 bytes, so 64 of them share a checksum."""
-
-
-def encode_checksums(content):
-    checksums = (zlib.crc32(content[start : start + 512]).to_bytes(4) for start in range(0, len(content), 512))
-    return b"crc\0" + (512).to_bytes(4) + b"".join(checksums)
 
 
 @pytest.fixture(params=["local", "remote"])

@@ -11,6 +11,7 @@ from detnewton.errors import InputError, MemoryLimitError
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
 from detnewton.loading import split_reader as loading
+from detnewton.loading.merged_segments import count_files
 from detnewton.loading.profiling import profile_split
 from detnewton.loading.split_reader import SplitReader
 from detnewton.readers.arrow.batches import measure_batch_bytes
@@ -153,4 +154,6 @@ def test_open_files_of_a_packed_chunk_follow_the_memory_limit(tmp_path, max_byte
     split = Split(source.split.file, packed_files=source.split.files * 9)
     names = [f"x{index}" for index in range(400)]
     reader = SplitReader(source._replace(split=split, files=source.files * 10), DataSettings(), names)
-    assert [len(chunk.segments) for chunk in reader.read_chunks(max_byte_count)] == expected_file_counts
+    assert [
+        sum(map(count_files, chunk.segments)) for chunk in reader.read_chunks(max_byte_count)
+    ] == expected_file_counts

@@ -4,6 +4,7 @@ import dataclasses
 import heapq
 import itertools
 import math
+import sys
 import threading
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
@@ -27,6 +28,7 @@ from detnewton.loading.column_plans import ColumnPlan, Schema, plan_columns
 from detnewton.loading.corrections import compute_corrections, select_readable_corrections
 from detnewton.loading.encoding_advice import explain_error
 from detnewton.loading.id_blocks import SnapshotDictionaries, load_id_blocks
+from detnewton.loading.merged_segments import MergedSegment, count_files
 from detnewton.model.encoding import Encoding, group_feature_names
 from detnewton.model.id_types import StoredIdColumn
 from detnewton.model.scoring import fold_column_name
@@ -45,6 +47,7 @@ from detnewton.readers.columns import (
 from detnewton.readers.encoded_columns import encode_span
 from detnewton.readers.errors import translate_read_errors
 from detnewton.readers.id_columns import count_list_entries, list_stored_id_columns
+from detnewton.readers.merged_files import MergedFile, MergeLimits, group_small_files, merge_files
 from detnewton.readers.names import FileFormat, get_codec
 from detnewton.readers.parquet.byte_ranges import measure_footer, read_tail
 from detnewton.readers.parquet.pages import measure_chunks
@@ -52,6 +55,7 @@ from detnewton.readers.roles import RoleReader
 from detnewton.readers.row_ranges import read_split_spans, slice_span
 from detnewton.readers.stores.direct_io import bypass_page_cache
 from detnewton.readers.stores.downloads import READ_AHEAD_BYTES
+from detnewton.readers.stores.hadoop_checksums import rule_out_checksums
 from detnewton.readers.table_file import MAX_SPAN_BYTES, SPAN_BYTES
 from detnewton.readers.tables import TableFile, is_empty_file, open_stored_table, open_table, prefetch_footer
 from detnewton.row_filter.tree import list_filter_columns
@@ -72,6 +76,10 @@ _OPEN_COLUMN_BYTES = 2**12
 """What an open Parquet file takes for each column."""
 _PACKED_COLUMN_BYTES = 2**16
 """Of a chunk's maximum size for each such column, so that the open files take an eighth of that size."""
+_MERGED_COLUMN_BYTES = 2**16
+"""For each feature, of a file that is read whole and merged. Larger column chunks amortise the opening of a file."""
+_UNMEASURED_FILE_BYTES = 2**19
+"""Neither the footer nor a numeric page of a smaller Parquet file is large, so a packed one is not read for that."""
 _PARSER_BYTES = 160 * 2**20
 """The measured peak of the CSV blocks that are read ahead, their tables, and the heaps of the parser threads."""
 _PARSED_COLUMN_BYTES = 2 * _PACKED_ROW_COUNT * 14
@@ -189,13 +197,25 @@ def estimate_parser_bytes(source: SplitSource, feature_count: int) -> int:
 def estimate_open_file_bytes(source: SplitSource, feature_count: int, row_capacity: int) -> int:
     """Return the memory of the files that a load keeps open. Its chunks take up to half of `row_capacity`."""
     file_count = 2 * _count_packed_files(row_capacity // 2, feature_count) if len(source.files) > 1 else 0
-    return max(min(file_count, len(source.files)) * _OPEN_COLUMN_BYTES * (32 + feature_count), 1)
+    file_bytes = _OPEN_COLUMN_BYTES * (32 + feature_count)
+    merged_byte_count = int(source.split.byte_count) if file_count else 0
+    return max(min(file_count * file_bytes, max(len(source.files) * file_bytes, merged_byte_count)), 1)
+
+
+def _count_packed_columns(max_byte_count: int) -> int:
+    return min(max(max_byte_count // _PACKED_COLUMN_BYTES, _MIN_PACKED_COLUMN_COUNT), _MAX_PACKED_COLUMN_COUNT)
 
 
 def _count_packed_files(max_byte_count: int, feature_count: int) -> int:
     """Return how many files a chunk of up to `max_byte_count` may span."""
-    column_count = max(max_byte_count // _PACKED_COLUMN_BYTES, _MIN_PACKED_COLUMN_COUNT)
-    return max(min(column_count, _MAX_PACKED_COLUMN_COUNT) // (32 + feature_count), 1)
+    return max(_count_packed_columns(max_byte_count) // (32 + feature_count), 1)
+
+
+def _choose_merge_limits(max_byte_count: int, feature_count: int) -> MergeLimits:
+    """The merged files of a chunk take no more memory than its open files would."""
+    buffer_byte_count = _count_packed_columns(max_byte_count) * _OPEN_COLUMN_BYTES // 2
+    file_byte_count = min(_MERGED_COLUMN_BYTES * (1 + feature_count), buffer_byte_count // 4)
+    return MergeLimits(file_byte_count, _count_packed_files(max_byte_count, feature_count), buffer_byte_count)
 
 
 def choose_span_bytes(byte_count: int) -> int:
@@ -225,7 +245,8 @@ def check_batch_bytes(
 
     def measure_file(file: DataFile) -> BatchSizes:
         if file.is_splittable:
-            names = numeric_names if _is_measurable(file) else ()
+            is_tiny = len(source.files) > 1 and file.size <= _UNMEASURED_FILE_BYTES
+            names = numeric_names if _is_measurable(file) and not is_tiny else ()
             return _measure_file_pages(file, source.split, categorical_names, names, report_progress, memory_limit)
         return _measure_file_batches(file, report_progress)
 
@@ -412,6 +433,7 @@ class SplitReader:
         self._is_direct = is_direct
         self._layout = layout or ChunkLayout()
         self.estimated_row_count = 1
+        self._counted_row_count = self._counted_byte_count = 0
         self.has_large_pages = False
         """Categorical columns are then decoded one at a time, because `check_batch_bytes` counts only one page."""
         self.has_exact_features = True
@@ -444,16 +466,17 @@ class SplitReader:
             group.append(segment)
             row_count, byte_count = row_count + segment.span.row_count, byte_count + segment.peak_byte_count
             held_byte_count = sum(item.span.held_byte_count for item in group)
-            if row_count >= _PACKED_ROW_COUNT or len(group) >= max_count or held_byte_count >= max_held_bytes:
+            file_count = sum(map(count_files, group))
+            if row_count >= _PACKED_ROW_COUNT or file_count >= max_count or held_byte_count >= max_held_bytes:
                 yield group
                 group, row_count, byte_count = [], 0, 0
         if group:
             yield group
 
-    def _open_table(self, max_span_bytes: int, file: DataFile) -> TableFile:
+    def _open_table(self, max_byte_count: int, file: DataFile) -> TableFile:
         file = bypass_page_cache(file) if self._is_direct and file.is_splittable else file
         with translate_read_errors(f"file {file.path}"):
-            return open_table(file, self.settings, max_span_bytes=max_span_bytes)
+            return open_table(file, self.settings, max_span_bytes=choose_span_bytes(max_byte_count))
 
     def plan_file(self, file_index: int, schema: Schema) -> FilePlan:
         plan = plan_columns(schema, self.settings, self.feature_names, self.encoding)
@@ -462,54 +485,119 @@ class SplitReader:
         return FilePlan(plan, corrections, names + [name for item in corrections for name in item.column_names])
 
     def _read_segments(self, max_byte_count: int) -> Iterator[Segment]:
-        split, row_count, byte_count = self.source.split, 0, 0
+        with translate_read_errors(f"file {self.source.files[0].path}"):
+            files = rule_out_checksums(self.source.files)
+        limits = _choose_merge_limits(max_byte_count, self._layout.feature_count)
         thread_count = _choose_file_thread_count(self.source)
-        files = map_in_threads(_fetch_schema, self.source.files, thread_count)
         has_vectors = any(name.endswith("]") for name in self.feature_names)  # Their lengths take another request.
-        open_file = partial(self._open_table, choose_span_bytes(max_byte_count))
-        tables = map_in_threads(open_file, files, thread_count if has_vectors else 1)
-        for file_index, (entry, file, table) in enumerate(zip(split.files, self.source.files, tables, strict=True)):
-            with translate_read_errors(f"file {table.path}"):
-                try:
-                    plan, corrections, names = self.plan_file(file_index, Schema(table))
-                except InputError:
-                    if is_empty_file(file):
-                        continue
-                    raise
-                # A part holds out the rows that its source would: as a whole snapshot, that has an empty entry path.
-                name = entry.path if table.path == file.path else ""
-                roles, seed = RoleReader(self.settings), xxhash.xxh3_64_intdigest(name.encode())
-                if (sizes := self._layout.plans.setdefault(file_index, plan)) is not plan:
-                    plan = replace(plan, **{name: getattr(sizes, name) for name in _SIZE_FIELDS})
-                    names = [*names, *(sizes.list_names if file.is_splittable else sizes.input_names)]
-                spans = read_split_spans(table, list(dict.fromkeys(names)), split)
-                if file.is_splittable:
-                    spans = iter(listed_spans := list(spans))
-                    row_count += sum(span.row_count for span in listed_spans)
+        open_file = partial(self._open_table, max_byte_count)
+        self._counted_row_count = self._counted_byte_count = file_index = 0
+        for group, are_small in group_small_files(files, limits):
+            if not are_small:
+                fetched_files = map_in_threads(_fetch_schema, group, thread_count)
+                for table in map_in_threads(open_file, fetched_files, thread_count if has_vectors else 1):
+                    yield from self._divide_table(file_index, table, max_byte_count)
+                    file_index += 1
+                continue
+            for item in merge_files(group, limits, thread_count):
+                if isinstance(item, MergedFile):
+                    yield from self._divide_merged_file(file_index, item, max_byte_count)
+                    file_index += len(item.members)
                 else:
-                    row_count += file.size // (_TEXT_CELL_BYTES * len(table.schema))
-                byte_count += file.size
-                self.estimated_row_count = round(row_count * max(split.byte_count / (byte_count or 1), 1)) or 1
-                for span in spans:
-                    if plan.mismatch is not None and self.source.age == 0:
-                        raise InputError(plan.mismatch)
-                    self.has_exact_features &= plan.mismatch is None
-                    segment = Segment(span, f"file {table.path}", plan, roles, self.settings.holdout_fraction, seed)
-                    segment = replace(segment, file_index=file_index)
-                    if plan.list_names:
-                        segment = replace(
-                            segment, list_length=count_list_entries(span, plan.list_names) / span.row_count
-                        )
-                    count = math.ceil(segment.peak_byte_count / max_byte_count)
-                    bounds = (span.first_row + span.row_count * index // count for index in range(count + 1))
-                    for part in filter(None, (slice_span(span, *pair) for pair in itertools.pairwise(bounds))):
-                        is_continued = part.first_row + part.row_count < segment.rows.stop
-                        yield replace(segment, span=part, corrections=corrections, is_continued=is_continued)
+                    yield from self._divide_table(file_index, open_file(item), max_byte_count)
+                    file_index += 1
+
+    def _divide_merged_file(self, file_index: int, merged: MergedFile, max_byte_count: int) -> Iterator[Segment]:
+        """If `merged` is invalid, yield its members' segments instead, so that an error names the right file."""
+        entries = self.source.split.files[file_index : file_index + len(merged.members)]
+        seeds = [_compute_holdout_seed(entry.path) for entry in entries]
+        try:
+            table = self._open_table(max_byte_count, merged.file)
+            segments = list(self._divide_table(file_index, table, max_byte_count, merged.members))
+        except InputError:
+            for index in range(len(merged.members)):
+                table = self._open_table(max_byte_count, merged.get_member(index))
+                yield from self._divide_table(file_index + index, table, max_byte_count)
+            return
+        for segment in segments:
+            span = replace(segment.span, held_byte_count=merged.file.size)
+            yield MergedSegment(**vars(segment) | {"span": span}, merged=merged, holdout_seeds=seeds)
+
+    def _divide_table(
+        self, file_index: int, table: TableFile, max_byte_count: int, members: Sequence[DataFile] = ()
+    ) -> Iterator[Segment]:
+        """Yield the segments of one file, or of the merged `members` that start at `file_index`."""
+        split, file = self.source.split, self.source.files[file_index]
+        with translate_read_errors(f"file {table.path}"):
+            try:
+                plan, corrections, names = self.plan_file(file_index, Schema(table))
+            except InputError:
+                if not members and is_empty_file(file):
+                    return
+                raise
+            # A part holds out the rows that its source would: as a whole snapshot, that has an empty entry path.
+            seed = _compute_holdout_seed(split.files[file_index].path if table.path == file.path else "")
+            roles = RoleReader(self.settings)
+            if (sizes := self._layout.plans.setdefault(file_index, plan)) is not plan:
+                plan = replace(plan, **{name: getattr(sizes, name) for name in _SIZE_FIELDS})
+                names = [*names, *(sizes.list_names if file.is_splittable else sizes.input_names)]
+            spans = read_split_spans(table, list(dict.fromkeys(names)), split)
+            if file.is_splittable:
+                spans = iter(listed_spans := list(spans))
+                row_count = sum(span.row_count for span in listed_spans)
+            else:
+                row_count = file.size // (_TEXT_CELL_BYTES * len(table.schema))
+            self._update_estimate(row_count, sum(item.size for item in members or [file]))
+            for span in spans:
+                if plan.mismatch is not None and self.source.age == 0:
+                    raise InputError(plan.mismatch)
+                self.has_exact_features &= plan.mismatch is None
+                segment = Segment(span, f"file {table.path}", plan, roles, self.settings.holdout_fraction, seed)
+                segment = replace(segment, file_index=file_index)
+                if plan.list_names:
+                    segment = replace(segment, list_length=count_list_entries(span, plan.list_names) / span.row_count)
+                count = math.ceil(segment.peak_byte_count / max_byte_count)
+                bounds = (span.first_row + span.row_count * index // count for index in range(count + 1))
+                for part in filter(None, (slice_span(span, *pair) for pair in itertools.pairwise(bounds))):
+                    is_continued = part.first_row + part.row_count < segment.rows.stop
+                    yield replace(segment, span=part, corrections=corrections, is_continued=is_continued)
+
+    def _update_estimate(self, row_count: int, byte_count: int) -> None:
+        """Extrapolate the split's row count from the files that were opened, which include a further one."""
+        self._counted_row_count += row_count
+        self._counted_byte_count += byte_count
+        ratio = max(self.source.split.byte_count / (self._counted_byte_count or 1), 1)
+        self.estimated_row_count = round(self._counted_row_count * ratio) or 1
+
+    def _separate_members(self, segment: Segment) -> Iterator[Segment]:
+        """Yield the same rows, in segments that each come from one file."""
+        if not isinstance(segment, MergedSegment):
+            yield segment
+            return
+        reader = SplitReader(self.source, self.settings, self.feature_names, self.encoding)
+        for index, rows in segment.merged.find_member_rows(segment.rows).items():
+            table = reader._open_table(sys.maxsize, segment.merged.get_member(index))
+            for whole in reader._divide_table(segment.file_index + index, table, sys.maxsize):
+                if span := slice_span(whole.span, rows.start, rows.stop):
+                    yield replace(whole, span=span)
 
     def load_chunk(
         self, chunk: Chunk, memory: TileMemory, thread_count: int, report_progress: Callable[[float], None]
     ) -> tuple[SplitRows, ChunkSummary]:
         """`report_progress` receives each finished share of the chunk, in any thread. It may raise to abort."""
+        if not any(isinstance(segment, MergedSegment) for segment in chunk.segments):
+            return self._load_segments(chunk, memory, thread_count, report_progress)
+        with suppress(InputError):
+            return self._load_segments(chunk, memory, thread_count, report_progress)
+        # Separate files give an error its file and row. They may also be valid, each with its own conventions.
+        segments = [part for segment in chunk.segments for part in self._separate_members(segment)]
+        return self._load_segments(
+            replace(chunk, segments=segments), memory, thread_count, lambda _share: report_progress(0.0)
+        )
+
+    def _load_segments(
+        self, chunk: Chunk, memory: TileMemory, thread_count: int, report_progress: Callable[[float], None]
+    ) -> tuple[SplitRows, ChunkSummary]:
         with self._receive_chunk(chunk, memory, report_progress) as decoding_share:
             field_count = len(self.encoding.id_fields or ()) if self.encoding else 0
             id_share = field_count and decoding_share * field_count / (field_count + len(self.feature_names))
@@ -568,6 +656,10 @@ class SplitReader:
 
     def measure_size(self) -> SplitSize:
         return sum_sizes([measure_split(file, self.source.split, self.settings) for file in self.source.files])
+
+
+def _compute_holdout_seed(entry_path: str) -> int:
+    return xxhash.xxh3_64_intdigest(entry_path.encode())
 
 
 def _fetch_schema(file: DataFile) -> DataFile:

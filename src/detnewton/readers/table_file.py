@@ -124,6 +124,8 @@ class TableFile:
     """Of the columns of Spark vectors that are too long to be listed as their elements. Each is an id field."""
     struct_types: dict[str, pa.DataType] = field(default_factory=dict)
     """The columns that `schema` lists as their fields. They can still be read whole."""
+    is_merged: bool = False
+    """Its rows are those of several small files: see `merged_files.py`."""
 
     def wrap_spans(
         self, read_spans: Callable[["TableFile", list[str]], Iterator[RowSpan]], schema: pa.Schema

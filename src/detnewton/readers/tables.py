@@ -34,6 +34,7 @@ from detnewton.readers.names import FileFormat
 from detnewton.readers.parquet.byte_ranges import plan_inputs, read_tail
 from detnewton.readers.parquet.pages import ParquetLayout, SpanPages, open_parquet_reader
 from detnewton.readers.parquet.span_input import SpanInput
+from detnewton.readers.stores.data_file import MemoryFile
 from detnewton.readers.stores.downloads import READ_AHEAD_BYTES, ReadAhead
 from detnewton.readers.stores.hadoop_checksums import attach_checksums
 from detnewton.readers.table_file import (
@@ -177,6 +178,8 @@ def _adapt_table(
         return span.pages.read_batches(name, BATCH_ROW_COUNT) if span.row_count > BATCH_ROW_COUNT else None
 
     def read_whole_columns(names: list[str]) -> Iterator[tuple[str, pa.ChunkedArray]]:
+        if whole.is_merged:
+            raise InputError("the cells of each merged file decide its own decimal separator")
         for span in whole.read_spans(names):
             columns = read_column_parts(replace(span, read_batches=partial(read_batches, span)), names)
             yield from ((name, column) for name, _, column in columns)
@@ -309,7 +312,8 @@ def _read_footer(file: DataFile) -> tuple[pq.ParquetReader, bytes]:
     """Return a reader of the metadata, and the file's last bytes, which need not be read again."""
     with pa.BufferReader(tail := read_tail(file)) as source:
         reader = open_parquet_reader(source)
-    check_single_parquet_file(file, tail, reader.metadata)
+    if not isinstance(file, MemoryFile):  # `merge_files` has checked each of its members.
+        check_single_parquet_file(file, tail, reader.metadata)
     return reader, tail
 
 
@@ -369,7 +373,8 @@ def _open_parquet(file: DataFile) -> TableFile:
             yield RowSpan(span.start, len(span), read, pages=pages, buffer_byte_count=byte_count, receive_bytes=receive)
 
     def select_rows(rows: range) -> TableFile:
-        return TableFile(file.path, schema, partial(read_spans, rows), struct_types=struct_types)
+        is_merged = isinstance(file, MemoryFile)
+        return TableFile(file.path, schema, partial(read_spans, rows), struct_types=struct_types, is_merged=is_merged)
 
     return replace(select_rows(range(sys.maxsize)), select_rows=select_rows)
 

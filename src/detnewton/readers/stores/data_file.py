@@ -5,6 +5,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
+from typing import cast
 
 import msgspec
 import pyarrow as pa
@@ -30,6 +31,7 @@ _METADATA_REQUEST_BYTES = 2**14
 _MAX_CALL_BYTES = 8 * 2**20
 """Of one local system call, so that its timeout measures progress."""
 _NO_OBSERVER = ReadObserver()
+_UNCHECKED_OBSERVER = ReadObserver(may_have_checksums=False)
 
 
 class FileStore(ABC):
@@ -46,6 +48,10 @@ class FileStore(ABC):
     def find_optional_file(self, path: str) -> "DataFile | None":
         """As `find_file`, for a path whose denial is expected even with valid credentials."""
         return self.find_file(path)
+
+    def may_have_prefix(self, prefix: str) -> bool:
+        """Return False only if one request has shown that no path starts with `prefix`."""
+        return True
 
     @abstractmethod
     def list_directory(self, path: str) -> Directory:
@@ -112,6 +118,12 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
         """Return an equal file whose reads raise `InputError` unless they match `checksums`."""
         return msgspec.structs.replace(self, observer=replace(self.observer, checksums=checksums))
 
+    def omit_checksum_lookup(self) -> "DataFile":
+        """Return an equal file of which a listing has shown that no `.NAME.crc` is beside it."""
+        is_plain = self.observer is _NO_OBSERVER  # `replace` takes microseconds, and a listing has many files.
+        observer = _UNCHECKED_OBSERVER if is_plain else replace(self.observer, may_have_checksums=False)
+        return msgspec.structs.replace(self, observer=observer)
+
     def limit_read_time(self, timer: ReadTimer) -> "DataFile":
         """Return an equal file whose system calls run under `timer`. An object store has its own timeouts."""
         return msgspec.structs.replace(self, observer=replace(self.observer, timer=timer)) if self.is_local else self
@@ -137,6 +149,19 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
             self.observer.record_read(start, block)
             start += len(block)
             yield block
+
+    def read_into(self, content: memoryview) -> None:
+        """Fill `content`, which has the file's size, with one request or system call."""
+        if self.is_local:
+            with self.open_local_input() as source:
+                byte_count = source.read_into(content)
+        else:
+            byte_count = 0
+            for block in self.read_blocks(0, self.size):
+                content[byte_count : byte_count + len(block)] = block
+                byte_count += len(block)
+        if byte_count < self.size:
+            raise DataUnavailableError(FILE_CHANGED_MESSAGE)
 
     def _read_stored_blocks(self, start: int, stop: int) -> Iterator[memoryview]:
         blocks = self.store.read_blocks(self, start, stop)
@@ -189,6 +214,23 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
             raise DataUnavailableError(FILE_CHANGED_MESSAGE)
 
 
+class MemoryFile(DataFile, frozen=True):
+    """No store holds its bytes. They are all in `tail`, so a reader treats it as a remote file that has arrived."""
+
+    @classmethod
+    def from_content(cls, model: DataFile, content: memoryview) -> "MemoryFile":
+        """Return a file with the path, the format and the metadata of `model`."""
+        tail = cast(bytes, content)
+        return cls(model.store, model.path, len(tail), None, model.format, "", tail=tail, metadata=model.metadata)
+
+    @property
+    def is_local(self) -> bool:
+        return False
+
+    def _read_stored_blocks(self, start: int, stop: int) -> Iterator[memoryview]:
+        yield memoryview(self.tail)[start:stop]
+
+
 class LocalInput(PositionedInput):
     """`read_range` takes one system call, whereas each call through Arrow also releases the GIL."""
 
@@ -214,6 +256,14 @@ class LocalInput(PositionedInput):
             content = self._read_unobserved_range(start, stop)
         self._file.observer.record_read(start, content)
         return content
+
+    def read_into(self, content: memoryview) -> int:
+        """Read the whole file into `content`, and return the byte count. It is lower if the file has been truncated."""
+        content = self._fill_buffer(content, 0)
+        if (checksums := self._file.observer.checksums) and len(content) == self._file.size:
+            list(checksums.verify_blocks([content], 0, len(content)))
+        self._file.observer.record_read(0, content)
+        return len(content)
 
     def _read_unobserved_range(self, start: int, stop: int) -> memoryview:
         """Parquet pages are released once they are decoded, so their buffers are pooled."""
@@ -260,4 +310,8 @@ def build_tree(root: str, entries: Iterable[tuple[str, DataFile | None]]) -> dic
     for path, file in entries:
         if path != root:
             add_entry(path, file)
+    for directory in tree.values():
+        for name, file in directory.items():
+            if file and f".{name}.crc" not in directory:
+                directory[name] = file.omit_checksum_lookup()
     return tree

@@ -59,10 +59,11 @@ class BucketLister:
         self._timeout_seconds = timeout_seconds
         self._retry_config = retry_config
 
-    def list_pages(self, prefix: str, *, is_recursive: bool) -> Iterator[ListingPage]:
+    def list_pages(self, prefix: str, *, is_recursive: bool, page_size: int | None = None) -> Iterator[ListingPage]:
         """Yield every page of the keys that start with `prefix`, or raise `OSError`."""
         query = {"list-type": "2", "encoding-type": "url", "prefix": prefix}
         query |= {} if is_recursive else {"delimiter": "/"}
+        query |= {"max-keys": str(page_size)} if page_size else {}
         used_tokens: set[str] = set()
         while True:
             page = self._fetch_with_retries(query)
@@ -73,6 +74,10 @@ class BucketLister:
                 return
             used_tokens.add(page.next_token)
             query["continuation-token"] = page.next_token
+
+    def find_first_object(self, prefix: str) -> "ObjectMeta | None":
+        pages = self.list_pages(prefix, is_recursive=True, page_size=1)
+        return next((item for page in pages for item in page.objects), None)
 
     def fetch_region(self) -> str | None:
         """Return the bucket's region, which AWS also states in a redirect or a refusal."""

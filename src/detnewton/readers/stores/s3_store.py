@@ -8,7 +8,7 @@ import re
 import ssl
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime, timedelta
 from functools import cache
 from typing import TYPE_CHECKING, NamedTuple
@@ -89,6 +89,11 @@ class _S3Store(FileStore):
                 return self._create_file(client.objects.head(key)) if (key := _get_key(path)) else None
         except FileNotFoundError:
             return None
+
+    def may_have_prefix(self, prefix: str) -> bool:
+        with suppress(PermissionError), self._use_client(renews_credentials=False) as client:
+            return client.lister.find_first_object(_get_key(prefix)) is not None
+        return True
 
     def list_directory(self, path: str) -> Directory:
         return build_tree(path, self._list_entries(path, is_recursive=False))[path]
