@@ -2,6 +2,7 @@
 
 import io
 import random
+import zlib
 from contextlib import suppress
 from itertools import pairwise
 from unittest.mock import Mock, patch
@@ -252,3 +253,18 @@ def test_files_of_a_writer_that_omits_the_last_line_break_are_read(count_stored_
     content = b"".join(LINES)
     contents = dict.fromkeys(["part-0.csv", "part-1.csv", "week-1.csv"], content.rstrip()) | {"week-2.csv": content}
     assert count_stored_rows(contents) == 600
+
+
+@pytest.mark.parametrize(("chunk_bytes", "byte_count"), [(512, 5 * 2**20 + 77), (3, 900_001), (2**16, 2**20)])
+def test_each_flipped_bit_of_a_long_range_is_found(chunk_bytes, byte_count):
+    generator = random.Random(chunk_bytes)
+    content = bytearray(generator.randbytes(byte_count))
+    chunks = (content[start : start + chunk_bytes] for start in range(0, byte_count, chunk_bytes))
+    stored = b"".join(zlib.crc32(chunk).to_bytes(4) for chunk in chunks)
+    checksums = ChunkChecksums(byte_count, chunk_bytes, lambda start, stop: stored[start:stop], "mismatch")
+    assert b"".join(checksums.verify_blocks([memoryview(content)], 0, byte_count)) == content
+    for offset in 0, byte_count - 1, *generator.sample(range(byte_count), 20):
+        content[offset] ^= (bit := 1 << generator.randrange(8))
+        with pytest.raises(InputError, match="mismatch"):
+            list(checksums.verify_blocks([memoryview(content)], 0, byte_count))
+        content[offset] ^= bit

@@ -520,8 +520,8 @@ class SplitReader:
                 yield from self._divide_table(file_index + index, table, max_byte_count)
             return
         for segment in segments:
-            span = replace(segment.span, held_byte_count=merged.file.size)
-            yield MergedSegment(**vars(segment) | {"span": span}, merged=merged, holdout_seeds=seeds)
+            fields = vars(replace(segment, span=replace(segment.span, held_byte_count=merged.file.size)))
+            yield MergedSegment(**fields, merged=merged, holdout_seeds=seeds)
 
     def _divide_table(
         self, file_index: int, table: TableFile, max_byte_count: int, members: Sequence[DataFile] = ()

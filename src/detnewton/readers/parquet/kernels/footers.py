@@ -32,7 +32,7 @@ def rewrite_row_groups(
     stays 0 if a footer is invalid or unusual, if it refers to bytes outside its file, or if `output` is full.
     `record` has the shape (1, len(paths)).
     """
-    base, output_base = np.int64(content.ctypes.data), np.int64(output.ctypes.data)
+    base, output_base = int(np.int64(content.ctypes.data)), int(np.int64(output.ctypes.data))
     target = output_base
     for index in range(len(files)):
         file = files[index]
