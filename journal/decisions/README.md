@@ -43,6 +43,7 @@
 - [Storing any column in float32](storage-precision.md)
 - [A page decoder of our own](parquet-decoder.md)
 - [Loading a shard](loading.md)
+- [Small Parquet files are read as one](small-files.md)
 - [Loading splits](split-loading.md)
 - [A cache of splits within a memory limit](split-cache.md)
 - [Scans, backups and the memory limit](memory-accounting.md)
