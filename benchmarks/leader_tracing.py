@@ -29,10 +29,9 @@ TRACED_FUNCTIONS = {
     },
     "nodes.coordinator.inputs.listing": {
         "WindowLister.list_files": 0,
-        "WindowLister.check_markers": 0,
         "list_window": 0,
     },
-    "nodes.coordinator.retrains.file_watcher": {"FileWatcher.wait_for_window": 0, "FileWatcher._check_files": 0},
+    "nodes.coordinator.retrains.file_watcher": {"FileWatcher.wait_for_window": 0, "FileWatcher._reseal_window": 0},
     "nodes.coordinator.retrains.driver": {
         "MachineDriver.check_listings": 0,
         "MachineDriver.refresh_progress": 0,

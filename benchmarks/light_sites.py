@@ -158,10 +158,6 @@ class ScriptedHub:
         for worker in self._workers.values():
             worker.set_request(request, reference_blob, time.monotonic())
 
-    def send_listing_request(self, request):
-        worker = self._workers[request.worker]
-        answer_listing_request(request, worker.assignment, worker.workload, worker.send_message)
-
     def is_subscribed(self, _worker):
         return True
 

@@ -138,8 +138,9 @@ async def test_each_due_time_fires_once_across_restarts_and_clock_jumps(start_re
             await wait_until_async(lambda readings=readings: len(readings) >= 3)  # The third reading follows a step.
             retrains = await read_recent_retrains(replica, 20)
             due_times = get_schedule_state(replica).fired_due_times
-    assert list(due_times) == [hour * HOUR for hour in (5, 8, 6, 7, 9)]
-    assert sorted((item.snapshot, item.attempt) for item in retrains) == [(f"1970-01-01T0{h}", 1) for h in range(5, 10)]
+    assert list(due_times) == [hour * HOUR for hour in range(5, 10)]
+    expected = [(f"1970-01-01T0{hour}", 1 + (hour == 8)) for hour in range(5, 10)]  # Hour 6 ends the early retrain.
+    assert sorted((item.snapshot, item.attempt) for item in retrains) == expected
 
 
 async def test_due_time_that_passes_while_the_leader_is_blocked_does_not_fire(start_replica, monkeypatch):

@@ -260,7 +260,7 @@ class WindowLister:
                 inspector = SnapshotInspector(
                     self._config.snapshots, settings, marker, {}, markers, pattern, suspended_sites
                 )
-                restored = await run_in_daemon_thread(restore_snapshots, stored, inspector, name)
+                restored = await run_in_daemon_thread(restore_snapshots, stored, inspector)
             self._restored.setdefault(key, restored)
         return {name: item.snapshot for name, item in self._restored[key].items()}
 

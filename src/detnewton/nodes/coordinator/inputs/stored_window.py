@@ -46,16 +46,14 @@ def _list_files(table: SnapshotTable) -> list[FileEntry]:
     return sorted(files, key=attrgetter("shard", "path"))
 
 
-def restore_snapshots(stored: StoredRound, inspector: SnapshotInspector, newest: str) -> dict[str, RestoredSnapshot]:
-    """Return those other than `newest` whose stored files, with the present manifest, give the stored catalog key.
+def restore_snapshots(stored: StoredRound, inspector: SnapshotInspector) -> dict[str, RestoredSnapshot]:
+    """Return those whose stored files, with the present manifest, give the stored catalog key.
 
     This blocks, because it reads the markers and the manifests.
     """
     checkpoint, tables, restored = stored.checkpoint, {}, {}
     settings = checkpoint.optimizer.settings.get_data_settings()
     for name, digest in zip(checkpoint.snapshots, checkpoint.table_digests, strict=True):
-        if name == newest:
-            continue
         table = SnapshotTable.decode_blob(name, stored.table_blobs[digest], settings.weight is not None)
         if table.catalog_key:
             inspector.assume_files(name, _list_files(table))
