@@ -66,3 +66,29 @@ fresh pages, and did not look further until a plain write of the same bytes took
 unaligned writes: the buffer alone cut system time from 1.7-2.9 s to 1.0 s. The writer also truncated the temporary file,
 which makes ext4 flush it at close. Peak memory is 440 MiB. On a machine whose page cache cannot hold the 3.3 GB, the
 disk's write rate is the limit.
+
+## The layouts of real pipelines
+
+No pipeline writes float32 columns without dictionaries, and a warm hour of Spark's files took two to seven times as long. `--layout` already named the
+distribution over shards, so the option is `--file-layout`.
+
+| Option | Verdict |
+|---|---|
+| Write with Spark | Kept only as the reference. It needs Java on every machine |
+| pyarrow's defaults | Not built. It writes 1 MB of dictionary pages for a continuous column before it falls back, whereas Spark judges by the first page and writes none |
+| pyarrow with Spark's options, and the kernel's new kinds of column | Chosen. 2.5M x 400 with nulls takes 9.1 s and 17 CPU seconds on 2 cores |
+
+The kernel stays in float32. A continuous column is widened by a factor near 1, so that it has the incompressible low bytes of a real double.
+
+Release 0.5.1 on 2.5M x 400, one worker on 2 cores of a shared machine. Spark 4.3 wrote the reference, with other random columns of the same kinds.
+The times are those of the loading round of two warm retrains, and with nulls of the whole retrains.
+
+| Layout | Generated, GB | Spark's, GB | Generated, s | Spark's, s |
+|---|---|---|---|---|
+| `spark` | 1.9 | 1.9 | 3.1, 3.4 | 4.2, 4.0 |
+| `spark-nulls` | 1.9 | 1.9 | 15.0, 15.9 | 16.2, 16.2 |
+| `zstd` | 1.7 | 1.7 | 7.5, 7.5 | 7.5, 8.5 |
+| `list` | 2.2 | 2.2 | 14.8, 15.1 | 15.3, 13.4 |
+| `vector` | 3.2 | 3.2 | 27.2, 27.3 | 22.2, and 38.8 under load |
+
+The generated `spark` files were about 20% cheaper in this one comparison. Their pages also decompressed faster, in 0.13 s against 0.23 s for the hour.

@@ -31,6 +31,7 @@ def compute_encoded_gap(model, frames, directory):
         column, _, suffix = name.partition("=")
         if suffix == "other":
             features[name] = 1 - sum(values for key, values in features.items() if key.startswith(f"{column}="))
+            features[name] -= frame[column].isna()
         elif suffix.startswith('"'):
             features[name] = frame[column].astype(str) == json.loads(suffix)
         else:

@@ -1,9 +1,10 @@
 """One pass over a split that counts its categories and finds its missing cells."""
 
+import itertools
 import math
 import posixpath
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -56,9 +57,11 @@ def profile_split(
     column_names: list[str],
     report_progress: Callable[[], None] = lambda: None,
     max_span_bytes: int = MAX_SPAN_BYTES,
+    sketched_names: Collection[str] | None = None,
 ) -> SplitProfile:
     """A column that the file lacks is missing. `report_progress` follows each column; it may raise to abort.
 
+    With `sketched_names`, any other numeric column of a Parquet file is read only if the footer counts a null in it.
     Raise `InputError` or `DataUnavailableError`, as loading does.
     """
     with translate_read_errors(f"file {file.path}"):
@@ -73,7 +76,7 @@ def profile_split(
         if name in stored_names and name not in counts and (settings.missing or name in bucket_names)
     ]
     role_names = [] if settings.weight is None else [settings.weight]
-    binary_columns = set()
+    binary_columns, skipped_names = set(), set[str]()
     sketches, sample_sum = SketchSum(), SampleSum()
     missing_columns, row_count, weight_sums, has_selected_rows = set(), 0, [], False
     with translate_read_errors(f"file {table.path}"):
@@ -87,6 +90,11 @@ def profile_split(
                     size=SplitSize(0, 0.0), category_counts={name: {} for name in counts}, missing_columns=[]
                 )
             raise
+        if sketched_names is not None:
+            skipped_names = _find_columns_without_nulls(
+                table, split, {*numeric_names} - {*sketched_names, *bucket_names}
+            )
+            numeric_names = [name for name in numeric_names if name not in skipped_names]
         names = [*role_names, *numeric_names, *categorical_names, *list_filter_columns(settings.row_filter)]
         for span in read_split_spans(table, names, split):
             span = select_span(span, settings.row_filter)
@@ -139,7 +147,30 @@ def profile_split(
         samples=sample_sum.samples,
         binary_columns=sorted(binary_columns),
         extra_columns=sorted(extra_columns),
+        complete_columns=[name for name in column_names if name not in skipped_names] if skipped_names else None,
     )
+
+
+def _find_columns_without_nulls(table: TableFile, split: Split, names: set[str]) -> set[str]:
+    """Return those of `names` in whose chunks a Parquet footer counts no null. Loading finds any that it omits.
+
+    Footers do not count NaN, and the counts of a vector's chunks do not tell its elements apart.
+    """
+    if not (names and split.file.is_splittable):
+        return set()
+    null_names = set[str]()
+    for span in read_split_spans(table, [], split):
+        if span.pages is None:
+            return set()
+        layout = span.pages.layout
+        leaves = {
+            name: layout.leaf_indexes[key][0]
+            for name in names
+            if (key := table.resolve_name(name)) in layout.leaf_indexes
+        }
+        has_nulls = layout.find_null_chunks(span.pages.row_groups, np.fromiter(leaves.values(), np.intp)).any(axis=0)
+        null_names.update(itertools.compress(leaves, has_nulls.tolist()))
+    return names - null_names
 
 
 def _read_numeric_parts(table: TableFile, span: RowSpan, names: list[str]) -> Iterator[tuple[str, RowSpan, np.ndarray]]:

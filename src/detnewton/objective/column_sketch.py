@@ -88,7 +88,7 @@ def estimate_quantiles(sketch: bytes, order_statistics: bytes | None) -> Quantil
     """Return None if the column has no cell.
 
     The median of `sketch` does not depend on the cells' division, so it is preferred. Unless it is exact, it is a mean,
-    and `order_statistics` must confirm it. Those lack the splits of workers of release 0.5.0.
+    and `order_statistics` must confirm it.
     """
     *_, count, mean, variance = fields = _SKETCH_FORMAT.unpack(sketch)
     if not (tail_items := _sum_counts([fields])):

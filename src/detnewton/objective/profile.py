@@ -5,7 +5,7 @@ See journal/decisions/encoding.md.
 
 import heapq
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 
 import msgspec
@@ -37,13 +37,15 @@ class SplitProfile(msgspec.Struct, frozen=True, kw_only=True):
     sketches: dict[str, bytes] = {}
     """By numeric column, if missing cells are allowed."""
     order_statistics: dict[str, bytes] = {}
-    """Of the columns of `sketches`. Workers of release 0.5.0 omit them."""
+    """Of the columns of `sketches`."""
     samples: dict[str, bytes] = {}
     """By column of the setting `bucket`."""
     binary_columns: list[str] = []
     """The categorical columns that have a binary type."""
     extra_columns: list[str] = []
     """If missing cells are allowed: those that the settings select, but that were not profiled, such as ids."""
+    complete_columns: list[str] | None = None
+    """The columns whose every cell counts in this profile, or None for all. The others seem to have no missing cell."""
 
 
 def truncate_counts(counts: Mapping[str, int], limit: int) -> dict[str, int]:
@@ -81,6 +83,7 @@ class ProfileSum:
     def __init__(self) -> None:
         self._counts: dict[str, Counter[str]] = defaultdict(Counter)
         self._missing_columns: set[str] = set()
+        self._complete_columns: set[str] | None = None
         self._binary_columns: set[str] = set()
         self.extra_columns: set[str] = set()
         self.sketches = SketchSum()
@@ -88,6 +91,7 @@ class ProfileSum:
 
     def add_profile(self, profile: SplitProfile) -> None:
         self._missing_columns.update(profile.missing_columns)
+        self._restrict_complete_columns(profile.complete_columns)
         for name, counts in profile.category_counts.items():
             self._counts[name].update(counts)
         self._binary_columns.update(profile.binary_columns)
@@ -98,12 +102,39 @@ class ProfileSum:
 
     def add_sum(self, other: "ProfileSum") -> None:
         self._missing_columns |= other._missing_columns
+        self._restrict_complete_columns(other._complete_columns)
         for name, counts in other._counts.items():
             self._counts[name].update(counts)
         self._binary_columns |= other._binary_columns
         self.sketches.add_columns(other.sketches.merge_columns())
         self.sketches.order_statistics.add_columns(other.sketches.order_statistics.merge_columns())
         self.sample_sum.add_samples(other.sample_sum.samples)
+
+    def _restrict_complete_columns(self, names: Collection[str] | None) -> None:
+        if names is not None:
+            known = self._complete_columns
+            self._complete_columns = set(names) if known is None else known.intersection(names)
+
+    def get_missing_columns(self) -> set[str]:
+        return self._missing_columns
+
+    def has_complete_columns(self, names: Collection[str]) -> bool:
+        """Return whether every added profile has counted all cells of the columns `names`."""
+        return self._complete_columns is None or self._complete_columns.issuperset(names)
+
+    def build_profile(self, size: SplitSize) -> SplitProfile:
+        """Return one profile that adds the same to another sum as the added profiles would."""
+        return SplitProfile(
+            size=size,
+            category_counts={name: dict(counts) for name, counts in self._counts.items()},
+            missing_columns=sorted(self._missing_columns),
+            sketches=self.sketches.merge_columns(),
+            order_statistics=self.sketches.order_statistics.merge_columns(),
+            samples=self.sample_sum.samples,
+            binary_columns=sorted(self._binary_columns),
+            extra_columns=sorted(self.extra_columns),
+            complete_columns=None if self._complete_columns is None else sorted(self._complete_columns),
+        )
 
     def _has_binary_categories(self, name: str) -> bool:
         """Some writers store text as binary, so only a category that cannot be text counts, and no rare one.
@@ -162,21 +193,27 @@ def truncate_profile(profile: SplitProfile, max_byte_count: int) -> SplitProfile
     return msgspec.structs.replace(profile, category_counts=counts)
 
 
+def _sum_profiles(profiles: Collection[SplitProfile], size: SplitSize) -> SplitProfile:
+    total = ProfileSum()
+    for profile in profiles:
+        total.add_profile(profile)
+    return total.build_profile(size)
+
+
 def merge_profiles(profiles: list[SplitProfile]) -> SplitProfile:
     """Return the profile of a split from those of its files."""
     if len(profiles) == 1:
         return profiles[0]
-    total = ProfileSum()
-    for profile in profiles:
-        total.add_profile(profile)
-    counts = {name: truncate_counts(item, MAX_PROFILED_CATEGORY_COUNT) for name, item in total._counts.items()}
-    return SplitProfile(
-        size=sum_sizes([profile.size for profile in profiles]),
-        category_counts=counts,
-        missing_columns=sorted(total._missing_columns),
-        sketches=total.sketches.merge_columns(),
-        order_statistics=total.sketches.order_statistics.merge_columns(),
-        samples=total.sample_sum.samples,
-        binary_columns=sorted(total._binary_columns),
-        extra_columns=sorted(total.extra_columns),
-    )
+    total = _sum_profiles(profiles, sum_sizes([profile.size for profile in profiles]))
+    counts = {name: truncate_counts(item, MAX_PROFILED_CATEGORY_COUNT) for name, item in total.category_counts.items()}
+    return msgspec.structs.replace(total, category_counts=counts)
+
+
+def concentrate_profiles(profiles: Mapping[int, SplitProfile]) -> dict[int, SplitProfile]:
+    """Move the sum of `profiles`, which are by split, to the first one. The others keep only their sizes.
+
+    The leader then receives and merges one profile for each part and snapshot, and not one for each split.
+    """
+    first_index = min(profiles)
+    sizes = {i: SplitProfile(size=item.size, category_counts={}, missing_columns=[]) for i, item in profiles.items()}
+    return sizes | {first_index: _sum_profiles(profiles.values(), profiles[first_index].size)}

@@ -33,8 +33,10 @@ def test_profiles_are_divided_among_bounded_parts(tmp_path, monkeypatch, max_byt
         result = profiler.create_part(number, sorted(set(range(8)) - profiles.keys()), number > 0)()
         assert len(encode_value(result.profiles)) <= 2 * max_byte_count
         assert result.splits == list(result.profiles)
+        counts = (profile.category_counts.get("page", {}) for profile in result.profiles.values())
+        assert sum(item.get(FREQUENT_PAGE, 0) for item in counts) == 100 * len(result.splits)
         profiles |= result.profiles
-    assert [profiles[index].category_counts["page"][FREQUENT_PAGE] for index in range(8)] == [100] * 8
+    assert [profiles[index].size.row_count for index in range(8)] == [1000] * 8
 
 
 def test_hung_files_do_not_block_the_other_profiles(tmp_path, monkeypatch):

@@ -37,7 +37,7 @@ from detnewton.loading.profiling import profile_split
 from detnewton.loading.split_reader import PARSER_SHARE, check_batch_bytes, choose_span_bytes, estimate_profile_bytes
 from detnewton.nodes.worker.engine import PartResult, SplitProgress
 from detnewton.nodes.worker.failures import describe_failure
-from detnewton.objective.profile import SplitProfile, merge_profiles, truncate_profile
+from detnewton.objective.profile import SplitProfile, concentrate_profiles, merge_profiles, truncate_profile
 from detnewton.optimizer.task import Contribution
 from detnewton.readers.columns import select_categorical
 from detnewton.readers.parquet.byte_ranges import clear_footer_cache
@@ -61,14 +61,18 @@ class Profiler:
         self._job_condition = threading.Condition()
         self._reserved_byte_counts: dict[_ProfileJob, int] = {}
         self._column_names: list[str] = []
+        self._sketched_names: tuple[str, ...] | None = None
         self._jobs: dict[int, _ProfileJob] = {}
         self._parts: dict[int, set[int]] = {}
         """The splits of each running part."""
 
-    def set_splits(self, sources: dict[int, SplitSource], column_names: list[str]) -> None:
+    def set_splits(
+        self, sources: dict[int, SplitSource], column_names: list[str], sketched_names: tuple[str, ...] | None = None
+    ) -> None:
         """A split keeps its profile under another index."""
-        jobs = {_get_job_key(job.source): job for job in self._jobs.values()}
-        jobs, self._column_names = jobs if column_names == self._column_names else {}, column_names
+        is_same_request = column_names == self._column_names and sketched_names == self._sketched_names
+        jobs = {_get_job_key(job.source): job for job in self._jobs.values()} if is_same_request else {}
+        self._column_names, self._sketched_names = column_names, sketched_names
         self._jobs = {
             index: jobs.get(_get_job_key(item)) or _ProfileJob(item.count_reads(self._pipeline.count_read_bytes))
             for index, item in sources.items()
@@ -86,6 +90,8 @@ class Profiler:
             for index, job in jobs.items():
                 if job.profile and index in needed and byte_count < MAX_PROFILE_BYTES:
                     profiles[index], byte_count = job.profile, byte_count + len(encode_value(job.profile))
+            for age in {jobs[index].source.age for index in profiles}:
+                profiles |= concentrate_profiles({i: item for i, item in profiles.items() if jobs[i].source.age == age})
             empty = np.zeros(0)
             contribution = Contribution(self._worker, number, empty, empty, empty, empty, empty, is_supplement)
             return PartResult(list(profiles), contribution, None, profiles)
@@ -126,7 +132,7 @@ class Profiler:
         try:
             with self._reserve_memory(job):
                 max_span_bytes = choose_span_bytes(int(PARSER_SHARE * self._pipeline.memory_limit))
-                job.read_profile(self._settings, self._column_names, max_span_bytes, timer)
+                job.read_profile(self._settings, self._column_names, self._sketched_names, max_span_bytes, timer)
         except (ScanAbortedError, ProbeTimeoutError):
             pass
         except Exception as error:
@@ -221,7 +227,14 @@ class _ProfileJob:
     def record_progress(self) -> None:
         self.progress_time = time.monotonic()
 
-    def read_profile(self, settings: DataSettings, names: list[str], max_span_bytes: int, timer: ReadTimer) -> None:
+    def read_profile(
+        self,
+        settings: DataSettings,
+        names: list[str],
+        sketched_names: tuple[str, ...] | None,
+        max_span_bytes: int,
+        timer: ReadTimer,
+    ) -> None:
         def report_progress() -> None:
             """The number of steps is unknown, so each covers a fixed share of what remains."""
             if not self.is_needed():
@@ -236,7 +249,9 @@ class _ProfileJob:
                 return
             split = Split(entry, whole.part, whole.part_count)
             try:
-                profiles.append(profile_split(file, split, settings, names, report_progress, max_span_bytes))
+                profiles.append(
+                    profile_split(file, split, settings, names, report_progress, max_span_bytes, sketched_names)
+                )
             except ScanAbortedError:
                 return
             except Exception as error:

@@ -1,28 +1,103 @@
-"""Round 0 of a retrain with `missing`, `categorical` or `bucket`: workers profile the splits that are new."""
+"""How a retrain with `missing`, `categorical` or `bucket` gets its encoding.
 
+It loads with the previous model's encoding if it can. Otherwise, or if the rows contradict that encoding, workers
+profile the splits that are new in round 0.
+"""
+
+import enum
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 import numpy as np
 from msgspec.structs import replace
 
 from detnewton.formats.codec import compute_digest, encode_value
-from detnewton.formats.settings import TimingSettings
+from detnewton.formats.settings import DataSettings, TimingSettings
+from detnewton.model import Model
 from detnewton.model.encoding import Encoding
 from detnewton.objective.buckets import assign_edges
 from detnewton.objective.column_patterns import merge_columns
+from detnewton.objective.encoding_reuse import is_encoding_confirmed, merge_evidence, reuse_encoding
 from detnewton.objective.id_fields import divide_columns
 from detnewton.objective.origins import assign_origins
-from detnewton.objective.profile import ProfileSum
+from detnewton.objective.profile import ProfileSum, SplitProfile
 from detnewton.training.retrain.availability import SplitStatus
 from detnewton.training.retrain.collector import Collector
 from detnewton.training.retrain.messages import Assignment, Columns, Part, RoundRequest, RoundTag
 from detnewton.training.retrain.supervisor import Assessment, Supervisor
+from detnewton.training.scheduler.messages import SplitFailure
 from detnewton.training.scheduler.split_table import SplitTable
 
 _MAX_REPETITION_COUNT = 3
 """For one file. It ends the alternation if rounds can read a file that the profile round never can."""
+
+
+class EncodingSource(enum.Enum):
+    """A retrain only moves down this list, when its rows contradict its encoding."""
+
+    PREVIOUS_MODEL = enum.auto()
+    PARTIAL_PROFILE = enum.auto()
+    """It reads the numeric columns that had an indicator, and those in which a footer counts a null."""
+    FULL_PROFILE = enum.auto()
+    """It reads every numeric column, and so finds NaN too."""
+
+
+class EncodingCheck:
+    """Chooses the `EncodingSource`, and compares what the workers load with the encoding that it has given."""
+
+    def __init__(self, previous_model: Model | None) -> None:
+        self.is_profile_due = False
+        """The rows contradict the encoding. The machine clears it once a profile round has given another."""
+        self._previous_model = previous_model
+        self._source = EncodingSource.PREVIOUS_MODEL
+        self._is_reused = False
+        """False also for an earlier leader's encoding, which that leader has checked on the splits that it counted."""
+        self._checked_splits: tuple[str, int] | None = None
+        """The layout id and the number of loaded splits at the last `check_evidence`."""
+
+    def reuse_encoding(self, selected_names: list[str], settings: DataSettings, has_late_file: bool) -> Encoding | None:
+        """Return the previous model's encoding, without id types, or None if a profile round must follow."""
+        encoding = None
+        if self._source is EncodingSource.PREVIOUS_MODEL and self._previous_model and not has_late_file:
+            encoding = reuse_encoding(self._previous_model, selected_names, settings)
+        if encoding is None and self._source is EncodingSource.PREVIOUS_MODEL:
+            self._source = EncodingSource.PARTIAL_PROFILE
+        self._is_reused = encoding is not None
+        return encoding
+
+    def list_sketched_names(self, selected_names: list[str]) -> Collection[str]:
+        """Return the columns that a profile must read, whatever the footers count."""
+        if self._source is EncodingSource.FULL_PROFILE:
+            return selected_names
+        encoding = self._previous_model.encoding if self._previous_model else None
+        return [column.name for column in encoding.columns if column.has_indicator] if encoding else []
+
+    def check_failures(self, supervisor: Supervisor) -> bool:
+        """Return whether a profile is due because a worker has refused a split that another encoding may fit."""
+        failures = supervisor.scheduler.readers.failures.values()
+        causes = [cause for item in failures for cause in item.causes.values() if _refuses_content(cause)]
+        if any(self._is_reused or cause.lacks_indicator for cause in causes):
+            self._require_profile()
+        return self.is_profile_due
+
+    def check_evidence(self, supervisor: Supervisor) -> bool:
+        """Return whether a profile is due because the loaded splits do not confirm a reused encoding."""
+        if not self._is_reused:
+            return False
+        table = supervisor.table
+        indices = np.flatnonzero(table.is_active & (table.training_row_counts > 0)).tolist()
+        if self._checked_splits != (checked_splits := (supervisor.layout_id, len(indices))):
+            self._checked_splits = checked_splits
+            summaries = [summary for index in indices if (summary := table.records[index].summary)]
+            items = [summary.encoding_evidence for summary in summaries]
+            if not is_encoding_confirmed(merge_evidence(items, [item.training_row_count for item in summaries])):
+                self._require_profile()
+        return self.is_profile_due
+
+    def _require_profile(self) -> None:
+        if self._source is not EncodingSource.FULL_PROFILE:
+            self._source, self.is_profile_due = EncodingSource(self._source.value + 1), True
 
 
 class LateFiles:
@@ -74,6 +149,7 @@ class ProfileRound:
         supervisor: Supervisor,
         assignment: Assignment,
         column_names: list[str],
+        sketched_names: Collection[str],
         awaited_splits: list[int],
         now: float,
     ) -> None:
@@ -87,20 +163,31 @@ class ProfileRound:
         self._awaited_splits = awaited_splits
         self._table = supervisor.table
         self._start_time, self._reopen_count = now, 0
+        self._speculative_profiles: dict[int, SplitProfile] = {}
+        """They count only once no primary part can arrive, because its profiles have been summed."""
+        required_names = self._find_missing_columns().union(sketched_names)
+        self._sketched_names = tuple(name for name in column_names if name in required_names)
         for item in self._table.tables:
-            if item.profiled_columns != column_names:
+            if item.profiled_columns != column_names or not item.profile_sum.has_complete_columns(self._sketched_names):
                 item.profiled_columns, item.profiled_splits, item.profile_sum = column_names, set(), ProfileSum()
         self._table.tables[0].profile_sum.extra_columns = extra_columns
         self._open_request(supervisor.is_included, now)
 
     def add_part(self, part: Part) -> None:
-        table = self._table
         for index, profile in part.profiles.items():
-            item, offset = table.tables[age := table.get_age(index)], table.offsets[age]
+            self._table.set_size(index, profile.size)
+        if part.is_speculative:
+            self._speculative_profiles |= part.profiles
+        else:
+            self._add_profiles(part.profiles)
+
+    def _add_profiles(self, profiles: dict[int, SplitProfile]) -> None:
+        for index, profile in profiles.items():
+            age = self._table.get_age(index)
+            item, offset = self._table.tables[age], self._table.offsets[age]
             if index - offset not in item.profiled_splits:
                 item.profiled_splits.add(index - offset)
                 item.profile_sum.add_profile(profile)
-                table.set_size(index, profile.size)
 
     def change_splits(self, is_included: np.ndarray, now: float) -> bool:
         """Adopt `is_included`, and return whether `request` remains valid. No profile is discarded."""
@@ -121,10 +208,21 @@ class ProfileRound:
         has_awaited = (assessment.statuses[self._awaited_splits] != SplitStatus.COVERED).any()
         return self._supervisor.may_close(assessment, is_awaited=bool(has_awaited), is_start=True, now=now)
 
-    def has_new_columns(self) -> bool:
-        """Return whether a file of the newest snapshot has a column that this round lacks. The next one includes it."""
-        extra_columns = sorted(self._table.tables[0].profile_sum.extra_columns)
-        return merge_columns(self._selected_names, [extra_columns]) != self._selected_names
+    def close_request(self) -> bool:
+        """Return whether the profiles determine the encoding. Otherwise the next profile round reads what they lack.
+
+        A file of the newest snapshot may have a further column, or some splits may have skipped a column that has
+        missing cells in others.
+        """
+        self._add_profiles(self._speculative_profiles)
+        tables, missing_columns = self._table.tables, self._find_missing_columns()
+        if merge_columns(self._selected_names, [sorted(tables[0].profile_sum.extra_columns)]) != self._selected_names:
+            return False
+        return all(item.profile_sum.has_complete_columns(missing_columns) for item in tables)
+
+    def _find_missing_columns(self) -> set[str]:
+        sums = (item.profile_sum for item in self._table.tables)
+        return set[str]().union(*map(ProfileSum.get_missing_columns, sums)).intersection(self.column_names)
 
     def build_encoding(self, previous_encoding: Encoding | None, allows_exact_types: bool) -> Encoding:
         total, allows_missing = self.sum_profiles(), self._table.settings.missing is not None
@@ -153,7 +251,9 @@ class ProfileRound:
         return [offset + index for item, offset in pairs for index in item.profiled_splits]
 
     def _open_request(self, is_included: np.ndarray, now: float) -> None:
-        supervisor, columns = self._supervisor, encode_value(Columns(tuple(self.column_names)))
+        self._add_profiles(self._speculative_profiles)
+        supervisor = self._supervisor
+        columns = encode_value(Columns(tuple(self.column_names), sketched_names=self._sketched_names))
         digest = compute_digest(encode_value((columns, supervisor.layout_id, self._reopen_count)))[:32]
         self.request = RoundRequest(
             tag=RoundTag(self._assignment.retrain_id, 0, self._assignment.epoch, digest),
@@ -170,7 +270,11 @@ class ProfileRound:
 def _is_refused(supervisor: Supervisor, index: int) -> bool:
     failures = supervisor.scheduler.readers.failures.get(index)
     causes = failures.causes.values() if failures else ()
-    return any(cause.is_input_error and not cause.required_memory_limit for cause in causes)
+    return any(map(_refuses_content, causes))
+
+
+def _refuses_content(failure: SplitFailure) -> bool:
+    return failure.is_input_error and not failure.required_memory_limit
 
 
 def _list_keys(table: SplitTable, index: int) -> list[tuple[str, str]]:
