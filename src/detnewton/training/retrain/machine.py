@@ -55,7 +55,7 @@ from detnewton.training.retrain.inventories import (
 from detnewton.training.retrain.members import Members
 from detnewton.training.retrain.messages import Assignment
 from detnewton.training.retrain.pilot_exchanges import PilotExchanges, is_pilot_possible
-from detnewton.training.retrain.profiling import LateFiles, ProfileRound
+from detnewton.training.retrain.profiling import EncodingCheck, LateFiles, ProfileRound
 from detnewton.training.retrain.records import Checkpoint, Parent, RoundRecord
 from detnewton.training.retrain.round import Round
 from detnewton.training.retrain.supervisor import Assessment, Supervisor
@@ -178,6 +178,7 @@ class RetrainMachine:
         self._instructions: deque[Instruction] = deque()
         self._unpacked_paths: set[str] = set()
         self._late_files = LateFiles()
+        self._encoding_check = EncodingCheck(start.published_model or start.initial_model)
         self._loaded_id_columns: set[StoredIdColumn] = set()
         """Declarations that the sampled schemas lacked."""
         self._resumed: tuple[SplitTable, str] | None = None
@@ -314,8 +315,10 @@ class RetrainMachine:
             self._check_renewal(supervisor, self._final_commit, now)
             return
         supervisor.exclusion.update_invalid_splits()
-        has_late_file = not members.profiles and self._late_files.check_return(supervisor)
-        if self._discard_tables(supervisor, now) or has_late_file:
+        needs_profile = not members.profiles and (
+            self._late_files.check_return(supervisor) or self._encoding_check.check_failures(supervisor)
+        )
+        if self._discard_tables(supervisor, now) or needs_profile:
             self._plan_splits(now)
             return
         if self._copies.has_pending_copy(supervisor.table, supervisor.exclusion.invalid_splits, now):
@@ -353,7 +356,7 @@ class RetrainMachine:
             if not profiles.change_splits(is_included, now):
                 self._broadcast_profile_request(profiles)
         elif profiles.may_close(assessment, self._timing, now):
-            if profiles.has_new_columns():
+            if not profiles.close_request():
                 self._plan_splits(now)
                 return
             model = self._start.published_model or self._start.initial_model
@@ -364,6 +367,7 @@ class RetrainMachine:
             if self._parent is None or self._parent.checkpoint.encoding != encoding:
                 self._parent, self._round = self._create_parent(encoding.list_feature_names(), encoding), None
             profiles.record_late_files(self._late_files)
+            self._encoding_check.is_profile_due = False
             self._plan_splits(now)
 
     def _broadcast_profile_request(self, profiles: ProfileRound) -> None:
@@ -413,7 +417,7 @@ class RetrainMachine:
             counted = self._resumed[0] if self._resumed else table
             self._late_files.set_splits(counted, np.isnan(counted.training_weights))
         self._late_files.set_table(table, old_table if encoding and table.settings.needs_encoding else None)
-        if self._parent is None or self._late_files.is_due:
+        if self._parent is None or self._late_files.is_due or self._encoding_check.is_profile_due:
             names = encoding.list_selected_names() if encoding else self._start.window.feature_names
             if names is None:
                 check_inventory_errors(workers.values(), scheduler.readers, supervisor.get_coverage())
@@ -424,12 +428,17 @@ class RetrainMachine:
                 supervisor.exclusion.update_invalid_splits()
                 self._assessment = supervisor.assess_request(now)
                 return
-            if table.settings.needs_encoding:
+            id_columns = self._find_stored_id_columns()
+            if not table.settings.needs_encoding:
+                self._parent = self._create_parent(*plan_encoding(names, table.settings, id_columns))
+            elif reused := self._encoding_check.reuse_encoding(names, table.settings, self._late_files.is_due):
+                self._parent = self._create_parent(reused.list_feature_names(), assign_id_types(reused, id_columns))
+            else:
+                sketched_names = self._encoding_check.list_sketched_names(names)
                 awaited_splits = self._late_files.find_returned_splits(table)
-                members.profiles = ProfileRound(supervisor, self.assignment, names, awaited_splits, now)
+                members.profiles = ProfileRound(supervisor, self.assignment, names, sketched_names, awaited_splits, now)
                 self._broadcast_profile_request(members.profiles)
                 return
-            self._parent = self._create_parent(*plan_encoding(names, table.settings, self._find_stored_id_columns()))
         checkpoint = self._parent.checkpoint
         if resumed:
             supervisor.resume_exclusions(checkpoint.excluded_splits, checkpoint.split_errors)
@@ -575,7 +584,8 @@ class RetrainMachine:
             is_start = current.state.frame is None
             may_close = supervisor.may_close(assessment, current.state.plan.is_awaited, is_start, now)
             if may_close and not self._copies.list_awaited_names(now):
-                if self._update_id_types(supervisor, current) or self._restart_review(current):
+                needs_profile = self._encoding_check.check_evidence(supervisor)
+                if needs_profile or self._update_id_types(supervisor, current) or self._restart_review(current):
                     self._plan_splits(now)
                 else:
                     self._close_round(supervisor, current, now)
