@@ -80,6 +80,7 @@
 - [Unfit hours in `train`, and units from labels](train-windows.md)
 - [The release gate](release-gate.md)
 - [Missing values and categorical columns](encoding.md)
+- [A warm hour loads with the previous encoding, and checks it](encoding-reuse.md)
 - [One meaning for a cell](cell-meaning.md)
 - [Scoring large files](file-scoring.md)
 - [Scoring short, wide frames](frame-scoring.md)

@@ -19,6 +19,10 @@ class CellError(InputError):
         self.row_index = row_index
 
 
+class MissingIndicatorError(InputError):
+    """A numeric column has a missing cell, but the encoding with which it is loaded has no indicator for it."""
+
+
 class MissingClassError(InputError):
     """The training rows lack one of the two labels, or both."""
 

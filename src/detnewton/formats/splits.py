@@ -99,6 +99,22 @@ def _find_bound(span_bounds: list[int], part: int, part_count: int) -> int:
     return nearest if abs(nearest - exact) <= _ALIGNMENT_TOLERANCE * (row_count // part_count) else exact
 
 
+class EncodingEvidence(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """How the encoding with which rows were loaded fits their training rows. See `objective.encoding_reuse`."""
+
+    has_unencoded_cells: bool
+    """A row has a category that is not in the encoding, or a file lacks a column that has no indicator."""
+    row_counts: bytes
+    """For each category, a lower bound that saturates at the count that makes it a feature.
+
+    Each indicator follows, with that count if it has a row.
+    """
+    origin_shares: bytes
+    """Three runs of one byte for each origin: the share of the rows that have a value in its column, and the shares of
+    those values that are at most and at least the origin.
+    """
+
+
 class SplitSummary(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     """What a worker loaded. Weights are those in the file, without the decay of a window."""
 
@@ -120,6 +136,8 @@ class SplitSummary(msgspec.Struct, frozen=True, array_like=True, omit_defaults=T
     """`RowBlock.has_impression_counts` of any block. It applies to the whole snapshot, since a split may lack rates."""
     uncovered_id_columns: tuple[StoredIdColumn, ...] = ()
     """The declarations that would change an `id_type` of the encoding, of the files that have an id in that column."""
+    encoding_evidence: EncodingEvidence | None = None
+    """None without the settings `missing` and `categorical`, and in a summary of release 0.5.1 or earlier."""
 
     @property
     def selected_row_count(self) -> int:

@@ -16,7 +16,7 @@ import xxhash
 
 from detnewton.errors import InputError
 from detnewton.formats.conventions import Convention
-from detnewton.formats.splits import SplitSize, SplitSummary
+from detnewton.formats.splits import EncodingEvidence, SplitSize, SplitSummary
 from detnewton.loading.column_plans import ColumnPlan
 from detnewton.model.id_types import StoredIdColumn
 from detnewton.numerics.buffers import allocate_buffer
@@ -29,6 +29,7 @@ from detnewton.numerics.split_rows import SegmentColumn, SplitRows
 from detnewton.numerics.stored_columns import StoredColumns
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.objective.corrections import Correction
+from detnewton.objective.encoding_reuse import merge_evidence
 from detnewton.readers import cells
 from detnewton.readers.errors import translate_read_errors
 from detnewton.readers.parquet.kernels.fields import SCRATCH_BYTES, STACK_SHAPE, Job
@@ -177,6 +178,7 @@ class ChunkSummary:
     gate_hash: int = 0
     """Of the segment columns and the corrections, which `SplitSummary.content_hash` omits."""
     uncovered_id_columns: frozenset[StoredIdColumn] = frozenset()
+    encoding_evidence: EncodingEvidence | None = field(default=None, compare=False)
 
 
 def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
@@ -196,6 +198,9 @@ def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
         conventions=tuple(sorted(frozenset().union(*(chunk.conventions for chunk in chunks)))),
         has_impression_counts=any(chunk.has_impression_counts for chunk in chunks),
         uncovered_id_columns=tuple(sorted(frozenset().union(*(chunk.uncovered_id_columns for chunk in chunks)))),
+        encoding_evidence=merge_evidence(
+            [chunk.encoding_evidence for chunk in chunks], [chunk.training_row_count for chunk in chunks]
+        ),
     )
 
 

@@ -19,13 +19,14 @@ from detnewton.datasets.fingerprint import read_missing_pages
 from detnewton.datasets.listing import measure_split
 from detnewton.datasets.partitions import is_added_field
 from detnewton.datasets.snapshots import DataFile
-from detnewton.errors import DetnewtonError, InputError, MemoryLimitError
+from detnewton.errors import DetnewtonError, InputError, MemoryLimitError, MissingIndicatorError
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import Split, SplitSize, sum_sizes
 from detnewton.loading.chunks import Chunk, ChunkLoader, ChunkRoles, ChunkSummary, Segment
 from detnewton.loading.column_plans import ColumnPlan, Schema, plan_columns
 from detnewton.loading.corrections import compute_corrections, select_readable_corrections
 from detnewton.loading.encoding_advice import explain_error
+from detnewton.loading.encoding_evidence import collect_evidence
 from detnewton.loading.id_blocks import SnapshotDictionaries, load_id_blocks
 from detnewton.model.encoding import Encoding, group_feature_names
 from detnewton.model.id_types import StoredIdColumn
@@ -555,11 +556,16 @@ class SplitReader:
 
     def complete_rows(self, roles: ChunkRoles, rows: SplitRows, hashes: np.ndarray) -> tuple[SplitRows, ChunkSummary]:
         parts = list(map(compute_corrections, roles.chunk.segments)) if self.source.corrections else []
-        return rows, roles.complete_rows(rows, hashes, np.concatenate(parts) if parts else None)
+        summary = roles.complete_rows(rows, hashes, np.concatenate(parts) if parts else None)
+        if self.encoding and self.settings.needs_encoding:
+            absent_indexes = {index for segment in roles.chunk.segments for index in segment.plan.absent_indexes}
+            evidence = collect_evidence(rows, self.encoding, self.feature_names, absent_indexes)
+            summary = replace(summary, encoding_evidence=evidence)
+        return rows, summary
 
     def explain_error(self, error: Exception) -> Exception:
         """Return `error` with the options that would make its file valid, if there are any."""
-        if not isinstance(error, InputError):
+        if not isinstance(error, InputError) or isinstance(error, MissingIndicatorError):
             return error
         files = self.source.files
         file = next((file for file in files if str(error).startswith(f"file {file.path}: ")), files[0])

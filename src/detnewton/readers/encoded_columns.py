@@ -10,7 +10,7 @@ from itertools import groupby
 import numpy as np
 import pyarrow as pa
 
-from detnewton.errors import CellError, InputError
+from detnewton.errors import CellError, InputError, MissingIndicatorError
 from detnewton.model.arrow_arrays import convert_to_arrow
 from detnewton.model.encoder import CategoryEncoder, compute_feature
 from detnewton.model.encoding import Encoding, Feature, InputColumn
@@ -75,7 +75,7 @@ class _FeatureReader:
                 and not column.has_indicator
                 and self._span.find_selected_row(np.isnan(inputs)) is not None
             ):
-                raise InputError(
+                raise MissingIndicatorError(
                     f"column {column.name!r} has missing cells, but no indicator feature, because this file was "
                     "unavailable when the retrain chose its features"
                 )

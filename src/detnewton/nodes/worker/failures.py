@@ -1,6 +1,6 @@
 """Errors as a worker reports them to the leader."""
 
-from detnewton.errors import DetnewtonError, InputError, MemoryLimitError
+from detnewton.errors import DetnewtonError, InputError, MemoryLimitError, MissingIndicatorError
 from detnewton.formats.splits import MAX_ERROR_LENGTH, SplitSize
 from detnewton.training.scheduler.messages import SplitFailure
 
@@ -22,6 +22,7 @@ def describe_failure(error: Exception, size: SplitSize) -> SplitFailure:
         message=describe_error(error),
         is_input_error=isinstance(error, InputError),
         is_shard_invalid=isinstance(error, InvalidShardError),
+        lacks_indicator=isinstance(error, MissingIndicatorError),
         required_memory_limit=error.required_memory_limit if isinstance(error, MemoryLimitError) else 0,
         size=size,
     )

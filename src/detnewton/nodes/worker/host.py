@@ -117,7 +117,11 @@ class SplitHost:
     def preload_splits(self) -> dict[int, tuple[str, Split]]:
         """Start on its own files without waiting for the leader: on all with a shard's credential, or else on a few."""
         listing, snapshots, settings = self.listing, self._assignment.snapshots, self._assignment.data_settings
-        if not (names := listing.feature_names) or settings.needs_encoding:
+        if not (names := listing.feature_names):
+            return {}
+        # A retrain mostly keeps the encoding of the previous one, which `self.columns` has.
+        key = self.columns if settings.needs_encoding else _plan_columns(names, settings, listing.stored_id_columns)
+        if key is None:
             return {}
         files = [item.file_inventory.files or [] for item in listing.snapshots.values()]
         if self._identity.shard is None:
@@ -130,7 +134,7 @@ class SplitHost:
         sources = dict(enumerate(map(self._build_preload_source, splits), -len(splits)))
         # A preload shares no tiles. Once the leader allocates the split, it can take those of the other retrain.
         sources = {i: s for i, s in sources.items() if not self._pipeline.is_loaded_by_other_slot(s, self._slot)}
-        self._allocate_splits(sources, _plan_columns(names, settings, listing.stored_id_columns))
+        self._allocate_splits(sources, key)
         items = [(snapshots[age], item) for split, age, *_ in splits for item in (split, _remove_versions(split))]
         return {compute_split_key(*item): item for item in items}
 
@@ -173,7 +177,7 @@ class SplitHost:
             self._profiler = None
         else:
             self._profiler = self._profiler or Profiler(self._identity.name, settings, self._pipeline)
-            self._profiler.set_splits(sources, list(columns.names))
+            self._profiler.set_splits(sources, list(columns.names), columns.sketched_names)
 
     def set_request(self, request: RoundRequest, reference_blob: bytes | None) -> None:
         if request.holds_rows or not request.task:

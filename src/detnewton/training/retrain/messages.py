@@ -93,6 +93,8 @@ class Columns(msgspec.Struct, frozen=True, array_like=True):
     """The features in the order of every array on the wire, or else the input columns that are to be profiled."""
     encoding: Encoding | None = None
     corrections: tuple[Correction, ...] = ()
+    sketched_names: tuple[str, ...] | None = None
+    """The numeric columns that a profile reads even if a Parquet footer counts no null in them. None means all."""
 
 
 class RoundTag(msgspec.Struct, frozen=True, array_like=True):

@@ -165,6 +165,8 @@ class SplitFailure(msgspec.Struct, frozen=True, kw_only=True):
     """True for invalid content, and False for a cause that may pass."""
     is_shard_invalid: bool = False
     """The input error applies to every split of the shard."""
+    lacks_indicator: bool = False
+    """The input error is a `MissingIndicatorError`, which another encoding avoids."""
     required_memory_limit: int = 0
     """If positive, the input error applies only to the workers whose `Inventory.memory_limit` is lower."""
     size: SplitSize = SplitSize()
