@@ -168,8 +168,8 @@ def _find_columns_without_nulls(table: TableFile, split: Split, names: set[str])
             for name in names
             if (key := table.resolve_name(name)) in layout.leaf_indexes
         }
-        has_nulls = layout.find_null_chunks(span.pages.row_groups, np.fromiter(leaves.values(), np.intp)).any(axis=0)
-        null_names.update(itertools.compress(leaves, has_nulls.tolist()))
+        has_nulls = layout.find_null_chunks(span.pages.row_groups, np.fromiter(leaves.values(), np.intp))
+        null_names.update(itertools.compress(leaves, map(any, has_nulls.T.tolist())))
     return names - null_names
 
 
