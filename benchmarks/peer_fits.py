@@ -1,4 +1,6 @@
-"""Load and fit one directory of Parquet files with another library, and print the result as JSON.
+"""Load and fit directories of Parquet files with another library, and print each result as a line of JSON.
+
+glum starts each fit from the previous one. The other libraries fit only the first directory.
 
 It runs in the peers' own environment; see benchmarks/peers.py. Only loading and fitting are timed: imports, the JVM and
 Dask's worker processes start before the timer does. The objective is the mean log-loss plus l2 / 2 * |coefficients|^2.
@@ -18,6 +20,7 @@ import pyarrow.parquet as pq
 
 CORE_COUNT = len(os.sched_getaffinity(0))
 BATCH_ROW_COUNT = 8192
+BATCH_COLUMN_COUNT = 4
 
 
 def get_feature_names(path):
@@ -33,11 +36,22 @@ def read_file_into(path, features, labels):
         labels[rows] = batch["label"].to_numpy()
 
 
-def read_files(paths, dtype):
+def read_columns_into(path, features, labels):
+    """Decode a few columns at a time into a column-major matrix."""
+    file, names = pq.ParquetFile(path, pre_buffer=False), get_feature_names(path)
+    labels[:] = file.read(["label"], use_threads=False)[0].to_numpy()
+    for start in range(0, len(names), BATCH_COLUMN_COUNT):
+        table = file.read(names[start : start + BATCH_COLUMN_COUNT], use_threads=False)
+        for index, column in enumerate(table.columns, start):
+            features[:, index] = column.to_numpy()
+
+
+def read_files(paths, dtype, order="C"):
     bounds = np.cumsum([pq.read_metadata(path).num_rows for path in paths])
-    features, labels = np.empty((bounds[-1], len(get_feature_names(paths[0]))), dtype), np.empty(bounds[-1], dtype)
+    features = np.empty((bounds[-1], len(get_feature_names(paths[0]))), dtype, order)
+    labels, read_file = np.empty(bounds[-1], dtype), read_file_into if order == "C" else read_columns_into
     with ThreadPoolExecutor(CORE_COUNT) as executor:
-        list(executor.map(read_file_into, paths, np.split(features, bounds[:-1]), np.split(labels, bounds[:-1])))
+        list(executor.map(read_file, paths, np.split(features, bounds[:-1]), np.split(labels, bounds[:-1])))
     return features, labels
 
 
@@ -50,13 +64,19 @@ def fit_scikit_learn(paths, l2, tolerance, dtype):
     return time.perf_counter() - start_time, np.append(model.coef_, model.intercept_), int(model.n_iter_[0])
 
 
-def fit_glum(paths, l2, tolerance, dtype):
+def fit_glum(paths, l2, tolerance, dtype, start_point=None):
     from glum import GeneralizedLinearRegressor
 
     start_time = time.perf_counter()
     model = GeneralizedLinearRegressor(
-        family="binomial", alpha=l2, l1_ratio=0, gradient_tol=tolerance, max_iter=20, copy_X=False
-    ).fit(*read_files(paths, dtype))
+        family="binomial",
+        alpha=l2,
+        l1_ratio=0,
+        gradient_tol=tolerance,
+        max_iter=20,
+        copy_X=False,
+        start_params=None if start_point is None else np.roll(start_point, 1),
+    ).fit(*read_files(paths, dtype, "F"))
     return time.perf_counter() - start_time, np.append(model.coef_, model.intercept_), int(model.n_iter_)
 
 
@@ -120,13 +140,15 @@ FITS = {"scikit-learn": fit_scikit_learn, "glum": fit_glum, "dask-glm": fit_dask
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", type=Path)
     parser.add_argument("l2", type=float)
     parser.add_argument("library", choices=FITS)
     parser.add_argument("dtype", type=np.dtype)
     parser.add_argument("tolerance", type=float)
-    arguments = parser.parse_args()
-    seconds, point, iteration_count = FITS[arguments.library](
-        sorted(arguments.directory.glob("*.parquet")), arguments.l2, arguments.tolerance, arguments.dtype
-    )
-    print(json.dumps({"seconds": seconds, "point": point.tolist(), "iteration_count": iteration_count}))
+    parser.add_argument("directories", nargs="+", type=Path)
+    arguments, warm_start = parser.parse_args(), []
+    for directory in arguments.directories if arguments.library == "glum" else arguments.directories[:1]:
+        seconds, point, iteration_count = FITS[arguments.library](
+            sorted(directory.glob("*.parquet")), arguments.l2, arguments.tolerance, arguments.dtype, *warm_start
+        )
+        warm_start = [point]
+        print(json.dumps({"seconds": seconds, "point": point.tolist(), "iteration_count": iteration_count}))

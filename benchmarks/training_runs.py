@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow.parquet as pq
 from threadpoolctl import threadpool_limits
 
-from benchmarks.verification import estimate_gap, sum_derivatives
+from benchmarks.verification import estimate_gap, sum_file_derivatives
 from testing.commands import COMMAND
 
 L2 = 1e-6
@@ -41,11 +41,15 @@ def generate_shards(directory, shard_count, row_count, feature_count, *options):
     return time_command("generate", directory, *sizes, "--click-rate=0.02", *options)
 
 
-def time_training(location, *options):
+def time_training(location, *options, model_path=None):
     with tempfile.TemporaryDirectory() as directory:
-        path = Path(directory, "model.json")
+        path = model_path or Path(directory, "model.json")
         seconds = time_command("train", location, f"--l2={L2}", "--output", path, *options)
-        model = json.loads(path.read_text())
+        return build_run(seconds, json.loads(path.read_text()), location)
+
+
+def build_run(seconds, model, location):
+    """`model` is the JSON document of a model of the files at `location`."""
     by_name = dict(zip(model["feature_names"], model["coefficients"], strict=True))
     names = [name for name in pq.read_schema(list_files(location)[0]).names if name != "label"]
     return Run(seconds, [*map(by_name.get, names), model["intercept"]], model["round_count"])
@@ -60,9 +64,8 @@ def estimate_worst_gap(runs, location):
     points = np.unique([run.point for run in runs], axis=0)
 
     def sum_file(path):
-        table = pq.read_table(path, use_threads=False)
-        features = np.array([column.to_numpy() for column in table.drop_columns("label").columns]).T
-        return [sum_derivatives(features, table["label"].to_numpy(), point) for point in points]
+        names = [name for name in pq.read_schema(path).names if name != "label"]
+        return [sum_file_derivatives(path, names, point) for point in points]
 
     with threadpool_limits(1), ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         sums_by_point = zip(*executor.map(sum_file, list_files(location)), strict=True)
