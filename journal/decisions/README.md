@@ -81,6 +81,7 @@
 - [The release gate](release-gate.md)
 - [Missing values and categorical columns](encoding.md)
 - [A warm hour loads with the previous encoding, and checks it](encoding-reuse.md)
+- [`train --warm-start` takes a coarse Hessian first](warm-start-without-a-reference.md)
 - [One meaning for a cell](cell-meaning.md)
 - [Scoring large files](file-scoring.md)
 - [Scoring short, wide frames](frame-scoring.md)

@@ -103,3 +103,13 @@ def test_only_the_first_hessians_of_a_cold_start_are_coarse():
         coarse_rounds = [number for number, floor in enumerate(floors, 1) if (floor < 0.2).any()]
         assert coarse_rounds in ([[]] if hour else [[2, 3], [2, 3, 4]])
         assert result.model.pooled_round_count == 0
+
+
+@pytest.mark.parametrize("layout", [Layout.SHUFFLED, Layout.REGIONAL])
+def test_warm_start_without_a_reference_takes_one_full_hessian(layout):
+    (previous,) = run_hours(1, layout=layout, shard_count=5, rows_per_shard=100_000)
+    shards = generate_hour(1, layout=layout, shard_count=5, rows_per_shard=100_000)
+    result = Driver().run_retrain(shards, initial_model=previous.model)
+    assert [entry.state.plan.is_coarse for entry in result.rounds if entry.state.plan.is_hessian_new] == [True, False]
+    assert result.model.round_count <= 5
+    assert estimate_model_gap(result.model, shards) <= result.model.gap_bound * 1.001

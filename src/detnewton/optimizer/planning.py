@@ -132,7 +132,8 @@ def plan_step(
     if is_newton and point.is_complete and not needs_hessian and is_stuck:
         state = replace(state, max_length=0.0)
     plan = _choose_kind(state, responses, is_hessian_new, is_long or not has_reference or bool(rejection_reason))
-    plan = replace(plan, is_coarse=is_long and _may_be_coarse(state))
+    is_provisional = not has_reference and _is_first_hessian_provisional(state, estimate)
+    plan = replace(plan, is_coarse=is_provisional or (is_long and _may_be_coarse(state)))
     targets = _predict_targets(estimate, lengths, candidates) if plan.kind is RoundKind.DETERMINANTAL else {}
     return replace(state, plan=replace(plan, candidates=candidates, lengths=lengths, targets=targets)), shifts[0]
 
@@ -140,6 +141,12 @@ def plan_step(
 def _may_be_coarse(state: OptimizerState) -> bool:
     """The long steps of a cold start are limited by the change of the curvature, and not by its sampling error."""
     return not state.is_warm and state.rejected_step_count == 0 and get_method(state.settings).uses_reference
+
+
+def _is_first_hessian_provisional(state: OptimizerState, estimate: StepEstimate) -> bool:
+    """Return whether a warm start will replace its first Hessians after one step, so that a coarse sample suffices."""
+    is_ordinary = state.is_warm and state.rejected_step_count == 0 and get_method(state.settings).uses_reference
+    return is_ordinary and estimate.gap_estimate > _STALE_HESSIAN_GAP
 
 
 def _should_extrapolate(state: OptimizerState, estimate: StepEstimate, responses: Responses) -> bool:
