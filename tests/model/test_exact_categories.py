@@ -61,10 +61,7 @@ def test_each_distinct_cell_has_its_own_click_rate(tmp_path, name, layout):
         assert sorted(segment.click_rate for segment in segments) == pytest.approx(CLICK_RATES)
 
 
-@pytest.mark.parametrize(
-    ("allows_exact_types", "expected"), [(True, ("\x01\t", "\x01 ", "\x02\x02")), (False, ("\x01\t", "\x02\x02"))]
-)
-def test_type_does_not_depend_on_the_splits_of_a_file(tmp_path, allows_exact_types, expected):
+def test_type_does_not_depend_on_the_splits_of_a_file(tmp_path):
     rows = pa.table({"code": np.repeat(DISTINCT_CELLS["padding bytes"], 2**15)})
     pq.write_table(rows, tmp_path / "rows.parquet", row_group_size=2**15)
     (file,), total = find_files(str(tmp_path)), ProfileSum()
@@ -72,7 +69,7 @@ def test_type_does_not_depend_on_the_splits_of_a_file(tmp_path, allows_exact_typ
         split = Split(FileEntry(0, "shard", "rows.parquet", file.size, True), part, 3)
         profile = profile_split(file, split, DataSettings(categorical=("code",)), ["code"])
         total.add_profile(decode_value(encode_value(profile), SplitProfile))
-    assert total.build_encoding(["code"], False, allows_exact_types).columns[0].categories == expected
+    assert total.build_encoding(["code"], False).columns[0].categories == ("\x01\t", "\x01 ", "\x02\x02")
 
 
 @pytest.mark.parametrize("name", DISTINCT_CELLS)

@@ -144,13 +144,11 @@ class ProfileSum:
         spellings = (spelling for spelling, count in self._counts[name].items() if count >= MIN_CATEGORY_ROW_COUNT)
         return name in self._binary_columns and any(s.strip("\0") and not TEXT_CELL.fullmatch(s) for s in spellings)
 
-    def build_encoding(
-        self, column_names: list[str], allows_missing: bool, allows_exact_types: bool = True
-    ) -> Encoding:
+    def build_encoding(self, column_names: list[str], allows_missing: bool) -> Encoding:
         """Give the features that remain within `MAX_FEATURE_COUNT` to the most frequent categories of any column."""
         types = {
             name: CategoryType.BINARY
-            if allows_exact_types and self._has_binary_categories(name)
+            if self._has_binary_categories(name)
             else _choose_category_type(self._counts[name])
             for name in self._counts.keys() & column_names
         }

@@ -356,9 +356,8 @@ class RetrainMachine:
                 return
             model = self._start.published_model or self._start.initial_model
             previous = self._parent.checkpoint if self._parent else model
-            id_columns = self._find_stored_id_columns()
-            encoding = profiles.build_encoding(previous.encoding if previous else None, id_columns is not None)
-            encoding = assign_id_types(encoding, id_columns)
+            encoding = profiles.build_encoding(previous.encoding if previous else None)
+            encoding = assign_id_types(encoding, self._find_stored_id_columns())
             if self._parent is None or self._parent.checkpoint.encoding != encoding:
                 self._parent, self._round = self._create_parent(encoding.list_feature_names(), encoding), None
             profiles.record_late_files(self._late_files)

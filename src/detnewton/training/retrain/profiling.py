@@ -224,9 +224,9 @@ class ProfileRound:
         sums = (item.profile_sum for item in self._table.tables)
         return set[str]().union(*map(ProfileSum.get_missing_columns, sums)).intersection(self.column_names)
 
-    def build_encoding(self, previous_encoding: Encoding | None, allows_exact_types: bool) -> Encoding:
+    def build_encoding(self, previous_encoding: Encoding | None) -> Encoding:
         total, allows_missing = self.sum_profiles(), self._table.settings.missing is not None
-        encoding = total.build_encoding(self.column_names, allows_missing, allows_exact_types)
+        encoding = total.build_encoding(self.column_names, allows_missing)
         if id_fields := assign_edges(self._id_fields, total.sample_sum.samples, previous_encoding):
             encoding = replace(encoding, id_fields=id_fields)
         return assign_origins(encoding, total.sketches, previous_encoding)
