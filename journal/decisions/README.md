@@ -82,6 +82,7 @@
 - [Unfit hours in `train`, and units from labels](train-windows.md)
 - [The release gate](release-gate.md)
 - [Missing values and categorical columns](encoding.md)
+- [Parts of a file keep its row groups whole](whole-row-groups.md)
 - [A warm hour loads with the previous encoding, and checks it](encoding-reuse.md)
 - [`train --warm-start` takes a coarse Hessian first](warm-start-without-a-reference.md)
 - [One meaning for a cell](cell-meaning.md)

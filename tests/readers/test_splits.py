@@ -8,15 +8,20 @@ import pyarrow.parquet as pq
 import pytest
 from numpy.testing import assert_array_equal
 
+from detnewton import Model
 from detnewton.datasets.listing import DataLocation, list_snapshot_files, measure_split
 from detnewton.datasets.snapshots import find_files
+from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
-from detnewton.formats.splits import Split, SplitSize
+from detnewton.formats.splits import Split, SplitSize, find_part_rows
 from detnewton.loading.split_reader import SplitReader, SplitSource
 from detnewton.readers.errors import DataUnavailableError
 from detnewton.readers.stores import direct_io
 from detnewton.readers.tables import open_table
+from detnewton.training.scheduler.division import Division
+from testing.commands import run_successfully
 from testing.loading import load_shard
+from testing.reference import compute_model_gap
 
 
 def write_rows(directory, row_count, group_size=None, **columns):
@@ -107,3 +112,44 @@ def test_direct_reads_give_the_same_rows(tmp_path, monkeypatch):
         pytest.skip("the file system has no direct I/O")
     spans = open_table(direct_file, DETECTED_DIALECT).read_spans(["index"])
     assert_array_equal(np.hstack([next(span.read_columns(["index"])) for span in spans]), values)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_parts_that_keep_row_groups_partition_the_rows_at_their_bounds(seed):
+    generator = np.random.default_rng(seed)
+    group_sizes = [*generator.integers(90_000, 110_000, generator.integers(4, 20)), generator.integers(1, 110_000)]
+    bounds = [0, *np.cumsum(group_sizes).tolist()]
+    for part_count in range(2, len(group_sizes) + 2):
+        splits = (Split(None, part, part_count, keeps_row_groups=True) for part in range(part_count))
+        ranges = [find_part_rows(bounds, split) for split in splits]
+        assert [0, *(rows.stop for rows in ranges)] == [*(rows.start for rows in ranges), bounds[-1]]
+        assert {rows.start for rows in ranges} <= set(bounds)
+        assert max(map(len, ranges)) <= 3 * bounds[-1] / part_count
+
+
+@pytest.mark.parametrize(("group_size", "expected"), [(100_000, [100_000, 0, 100_000, 40_000]), (None, [60_000] * 4)])
+def test_row_groups_stay_whole_unless_they_are_far_larger_than_a_part(tmp_path, group_size, expected):
+    loaded = load_shard(write_rows(tmp_path, 240_000, group_size), part_count=4, keeps_row_groups=True)
+    assert [summary.row_count for summary in loaded.summaries] == expected
+    assert_array_equal(loaded.features[:, 0], np.arange(240_000))
+
+
+def test_stored_split_without_the_last_field_keeps_its_rows():
+    split = decode_value(encode_value([[0, "shard", "shard.parquet", 100, True], 1, 4, []]), Split)
+    assert find_part_rows([0, 100_000, 200_000, 240_000], split) == range(60_000, 120_000)
+
+
+def test_training_counts_every_row_once_if_the_largest_file_has_smaller_row_groups(tmp_path):
+    """The leader then expects more row groups in the other file than it has, so one of its parts is empty."""
+    generator, directory = np.random.default_rng(0), tmp_path / "data"
+    directory.mkdir()
+    for index in range(2):
+        values = generator.normal(size=134_000 + 1000 * index)
+        table = pa.table({"x": values, "label": values > generator.logistic(size=len(values))})
+        pq.write_table(table, directory / f"{index}.parquet", row_group_size=34_000 if index else 46_000)
+    entries = list(list_snapshot_files(DataLocation(str(tmp_path)), "data"))
+    division = Division(sum(entry.byte_count for entry in entries), entries[1].byte_count // 4 + 1000)
+    assert not all(find_part_rows([0, 46_000, 92_000, 134_000], split) for split in division.build_splits(entries[:1]))
+    run_successfully("train", directory, "--workers", 1, "--output", tmp_path / "model.json")
+    model = Model.load(tmp_path / "model.json")
+    assert model.coverage == 1 and compute_model_gap(model, sorted(directory.iterdir())) <= 1e-8

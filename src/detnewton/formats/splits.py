@@ -1,6 +1,7 @@
 """A snapshot's files, and the splits into which the leader divides them."""
 
 import bisect
+import itertools
 import math
 from collections.abc import Sequence
 
@@ -13,6 +14,8 @@ MAX_ERROR_LENGTH = 2000
 """Of the cause that a worker reports for a file."""
 _ALIGNMENT_TOLERANCE = 0.25
 """A bound moves by at most this share of a split's rows to coincide with the start of a row group."""
+_MAX_WHOLE_SPAN_RATIO = 1.9
+"""Of a span's rows to a split's. `Split.keeps_row_groups` does not apply to a file that has a longer span."""
 
 
 PartitionValue = bool | int | float | str | None
@@ -73,6 +76,8 @@ class Split(msgspec.Struct, frozen=True, array_like=True, gc=False):
     part_count: int = 1
     packed_files: tuple[FileEntry, ...] = ()
     """Further small files, whose rows follow those of `file`. `part_count` is then 1."""
+    keeps_row_groups: bool = False
+    """Each bound is the nearest start of a row group, so a part may be empty. False in release 0.5.1 and earlier."""
 
     @property
     def files(self) -> tuple[FileEntry, ...]:
@@ -86,17 +91,24 @@ class Split(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 def find_part_rows(span_bounds: list[int], split: Split) -> range:
     """Return the rows of `split`, given the first row of each span of its file and the row after the last."""
-    return range(*(_find_bound(span_bounds, part, split.part_count) for part in (split.part, split.part + 1)))
+    tolerance = _ALIGNMENT_TOLERANCE
+    if split.keeps_row_groups:
+        max_span_rows = max((stop - start for start, stop in itertools.pairwise(span_bounds)), default=0)
+        if max_span_rows * split.part_count <= _MAX_WHOLE_SPAN_RATIO * (span_bounds[-1] - span_bounds[0]):
+            tolerance = _MAX_WHOLE_SPAN_RATIO
+    return range(
+        *(_find_bound(span_bounds, part, split.part_count, tolerance) for part in (split.part, split.part + 1))
+    )
 
 
-def _find_bound(span_bounds: list[int], part: int, part_count: int) -> int:
+def _find_bound(span_bounds: list[int], part: int, part_count: int, tolerance: float) -> int:
     if part_count == len(span_bounds) - 1:
         return span_bounds[part]
     row_count = span_bounds[-1] - span_bounds[0]
     exact = span_bounds[0] + row_count * part // part_count
     index = bisect.bisect_left(span_bounds, exact)
     nearest = min(span_bounds[max(index - 1, 0) : index + 1], key=lambda bound: abs(bound - exact))
-    return nearest if abs(nearest - exact) <= _ALIGNMENT_TOLERANCE * (row_count // part_count) else exact
+    return nearest if abs(nearest - exact) <= tolerance * (row_count // part_count) else exact
 
 
 class EncodingEvidence(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -16,8 +16,7 @@ def read_split_spans(table: TableFile, names: list[str], split: Split | None) ->
         return
     spans = list(table.read_spans([]))
     bounds = [span.first_row for span in spans[:1]] + [span.first_row + span.row_count for span in spans]
-    if spans:
-        rows = find_part_rows(bounds, split)
+    if spans and (rows := find_part_rows(bounds, split)):
         selected = table.select_rows(rows) if table.select_rows else table
         yield from filter(None, (slice_span(span, rows.start, rows.stop) for span in selected.read_spans(names)))
 

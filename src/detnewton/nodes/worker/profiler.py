@@ -10,6 +10,7 @@ from contextlib import contextmanager
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from detnewton.cache.pipeline import (
     ScanAbortedError,
@@ -247,7 +248,7 @@ class _ProfileJob:
         for file, entry in zip(source.files, whole.files, strict=True):
             if not self.is_needed():
                 return
-            split = Split(entry, whole.part, whole.part_count)
+            split = replace(whole, file=entry, packed_files=())
             try:
                 profiles.append(
                     profile_split(file, split, settings, names, report_progress, max_span_bytes, sketched_names)

@@ -19,6 +19,8 @@ _MIN_SPLIT_BYTES = 64 * 2**10
 _MAX_LOAD_RATIO = 1.2
 _SIZE_TOLERANCE = 0.01
 """Of a share. Files with equal row counts differ slightly in size, and should be divided alike."""
+_MAX_UNEVEN_SHARE = 1 / 3
+"""Of a worker's share. A smaller part keeps row groups whole, which can make it up to three times as large."""
 _MAX_PACKED_COUNT = 256
 _ASSUMED_COPY_COUNT = 2
 _PRELOADED_SHARE = 0.3
@@ -49,8 +51,9 @@ class Division(NamedTuple):
         for file in files:
             if 2 * file.byte_count > pack_limit:
                 part_count = 1 if file.byte_count < 1.5 * target else self._count_parts(file, target)
+                is_small = file.byte_count / part_count <= _MAX_UNEVEN_SHARE * self.share_byte_count
                 for part in range(part_count):
-                    yield Split(file, part, part_count)
+                    yield Split(file, part, part_count, keeps_row_groups=is_small and part_count > 1)
                 continue
             if pack_byte_count + file.byte_count > pack_limit or len(pack) == _MAX_PACKED_COUNT:
                 yield Split(pack[0], packed_files=tuple(pack[1:]))
