@@ -55,4 +55,4 @@ def test_retrains_end_after_the_faults_and_the_next_hour_is_complete(tmp_path, s
     [model], archive = final_models, Archive(tmp_path)
     assert model["coverage"] == 1 and {"x1=missing", 'device="phone"'} <= set(model["feature_names"])
     [entry, *_] = archive.read_entries()[model["version"]]
-    assert any(packed_files for _, (*_, packed_files) in archive.read_round(entry["record_digest"]).splits)
+    assert any(packed_files for _, (_, _, _, packed_files, *_) in archive.read_round(entry["record_digest"]).splits)

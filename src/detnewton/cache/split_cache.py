@@ -45,6 +45,7 @@ class RowKey(NamedTuple):
     """Of the first file. Such paths decide which rows are held out."""
     part: int
     part_count: int
+    keeps_row_groups: bool
 
 
 class SplitKey(NamedTuple):
@@ -59,8 +60,8 @@ def get_file_key(file: DataFile) -> FileKey:
 
 
 def get_row_key(source: SplitSource) -> RowKey:
-    split = source.split
-    return RowKey(tuple(map(get_file_key, source.files)), split.file.path, split.part, split.part_count)
+    split, file_keys = source.split, tuple(map(get_file_key, source.files))
+    return RowKey(file_keys, split.file.path, split.part, split.part_count, split.keeps_row_groups)
 
 
 @dataclass(eq=False)

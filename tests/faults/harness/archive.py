@@ -19,7 +19,7 @@ class StoredRound:
     result: dict
     result_reference: dict | None
     splits: list[tuple[int, list | None]]
-    """By index: the age, and [[0, shard, path, byte_count, ...], part, part_count, packed_files] or None."""
+    """By index: the age, and [[0, shard, path, byte_count, ...], part, part_count, packed_files, ...] or None."""
     read_bytes: Callable[[str], bytes] | None = None
     """Returns a blob by its digest."""
 

@@ -434,13 +434,13 @@ def _check_admission(stored, history, findings):
 def _matches_table(task, stored):
     """Return whether the worker was told to read the rows that the stored table has at the task's index."""
 
-    def compute_key(file, part, part_count, packed_files):
+    def compute_key(file, part, part_count, packed_files, keeps_row_groups=False):
         files = [
             (path, byte_count, version, change_time_ns, version and fingerprint)
             for _, _, path, byte_count, _, version, _, change_time_ns, fingerprint, *_ in (file, *packed_files)
         ]
         snapshot = stored.result["snapshots"][age]
-        return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((snapshot, files, part, part_count)))
+        return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((snapshot, files, part, part_count, keeps_row_groups)))
 
     age, split = stored.splits[task.split_index]
     return task.age == age and task.key == compute_key(*split) == compute_key(*(task.split or split))
@@ -491,7 +491,7 @@ def _check_coverage(stored, window, findings):
     splits = (table[index] for _, indices, _ in stored.record["inputs"]["responses"] for index in indices)
     row_counts = window.count_rows(
         (age, file[1], part, part_count)
-        for age, (first_file, part, part_count, packed_files) in splits
+        for age, (first_file, part, part_count, packed_files, *_) in splits
         for file in (first_file, *packed_files)
     )
     coverage, label = window.compute_coverage(row_counts), f"version {summary['version']}"

@@ -221,4 +221,6 @@ def compute_split_key(snapshot: str, split: Split) -> int:
     """Return a name for `split` that is the same in every retrain and under every leader, until a file is replaced."""
     # Only a file in the root is verified against `FileEntry.fingerprint`, and only such a file has a version.
     files = [(*file.identity, file.version and file.fingerprint) for file in split.files]
-    return xxhash.xxh3_64_intdigest(encode_value((snapshot, files, split.part, split.part_count)))
+    return xxhash.xxh3_64_intdigest(
+        encode_value((snapshot, files, split.part, split.part_count, split.keeps_row_groups))
+    )
