@@ -134,7 +134,7 @@ def run_benchmark():
     with tempfile.TemporaryDirectory() as directory, ReplicaSet(Path(directory), timeouts=timeouts) as replicas:
         if arguments.round_trip_ms:
             delay_etcd_links(replicas, arguments.round_trip_ms / 1000)
-        replicas.start_replicas("abc")
+        replicas.start_new_cluster("abc")
         replicas.wait_until_ready("abc")
         for fault in arguments.fault or FAULTS:
             for role in arguments.role or ROLES:

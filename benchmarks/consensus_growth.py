@@ -43,7 +43,7 @@ def run_benchmark():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seconds", type=int, default=360)
     with tempfile.TemporaryDirectory() as directory, ReplicaSet(Path(directory)) as replicas:
-        replicas.start_replicas("abc")
+        replicas.start_new_cluster("abc")
         replicas.wait_until_ready("abc")
         asyncio.run(write_and_report(replicas, parser.parse_args().seconds))
 

@@ -98,7 +98,7 @@ def run_soak():
         ReplicaSet(Path(directory), arguments.replicas) as replicas,
         ThreadPoolExecutor() as executor,
     ):
-        replicas.start_replicas(replicas.names)
+        replicas.start_new_cluster(replicas.names)
         replicas.wait_until_ready(replicas.names)
         workload = Workload(replicas)
         clients = [executor.submit(workload.read_continuously, name) for name in replicas.names]

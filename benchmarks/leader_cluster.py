@@ -31,6 +31,7 @@ from detnewton.nodes.transport.runtime import raise_descriptor_limit
 from detnewton.security.authority import create_credentials, issue_credentials
 from detnewton.security.credentials import CredentialLayout, read_token
 from detnewton.security.tokens import Role
+from testing.deployment import create_bootstrap_command
 
 DIRECT_HOST = "127.0.0.2"
 """With a delay, the replicas listen here, and the proxy at their configured addresses. Only clients bypass it."""
@@ -153,6 +154,8 @@ class LoadCluster:
             self.start_replica(coordinator.name)
         for relay in self.config.relays if has_relays else ():
             self.start_relay(relay.name)
+        command = create_bootstrap_command(self.config)
+        command.create_history(command.inspect_replicas())
         self.wait_for_workers(0)
 
     def send_signal(self, name, number):

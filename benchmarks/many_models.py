@@ -129,6 +129,14 @@ def start_deployment(stack, directory, root, models, arguments):
     for index, worker in enumerate(workers) if len(cores) > arguments.workers * arguments.threads else ():
         worker.cpu_affinity(cores[index * arguments.threads :][: arguments.threads])
     token, ca_file = (directory / "credentials/operator.token").read_text().strip(), directory / "credentials/ca.crt"
+    connection = [f"--url=https://{address}", f"--ca-file={ca_file}"]
+    # `--python` may have a release that neither has nor needs this command.
+    subprocess.run(
+        [*command, "bootstrap", *connection],
+        capture_output=True,
+        env=build_environment("a") | {"DETNEWTON_TOKEN": token},
+        cwd="/",
+    )
     clients = {
         name: Client([f"https://{address}"], token, ca_file=ca_file, model=name, timeout_seconds=120) for name in models
     }

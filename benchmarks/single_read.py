@@ -35,6 +35,7 @@ from detnewton.datasets.synthetic.files import write_snapshot
 from detnewton.datasets.synthetic.spec import Layout, ShardSizes, SyntheticSpec
 from detnewton.formats.reports import RetrainState
 from detnewton.numerics.limits import count_row_bytes
+from testing.deployment import bootstrap_deployment
 from testing.waiting import wait_until
 
 CASES = {
@@ -74,6 +75,7 @@ class Deployment:
             (directory / "credentials/operator.token").read_text().strip(),
             directory / "credentials/ca.crt",
         )
+        bootstrap_deployment(self._config_path)
         self.client = Client([f"https://{address}"], token, ca_file=ca_file, timeout_seconds=120)
 
     def start_workers(self, worker_count):

@@ -67,6 +67,7 @@ def test_every_operation_answers_as_the_served_description_says(tmp_path, start_
     call_operation("suspend_site", 409, body={"site": "default"})
     call_operation("resume_site", 409, body={"site": "default"})
     call_operation("change_replicas", 400, body={"replicas": [{"name": "replica-0", "url": cluster.urls[0]}]})
+    assert call_operation("create_history", body={"process_ids": {}})["history_names"] == ["replica-0"]
     call_operation("pause_schedule", 409)
     call_operation("resume_schedule", 404, query="model=absent")
     call_operation("set_schedule", body={"interval_seconds": 1800})

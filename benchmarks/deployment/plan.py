@@ -3,12 +3,14 @@
 import contextlib
 import json
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 import msgspec
 
 from detnewton import Client
+from detnewton.cluster.bootstrap import BootstrapCommand, HistoryExistsError
 from detnewton.config.deployment import load_config
 from detnewton.datasets.synthetic.spec import FileLayout, Layout, ShardSizes, SyntheticSpec
 from detnewton.security.credentials import read_token
@@ -185,6 +187,21 @@ def create_client(directory, urls=None, **options):
         ca_file=credential_directory / "ca.crt",
         **options,
     )
+
+
+def create_history(directory, timeout_seconds):
+    """Do what `detnewton bootstrap --allow-existing` does."""
+    credential_directory = directory / "credentials"
+    command = BootstrapCommand(
+        load_config(directory / CONFIG_NAME).get_replica_urls(),
+        read_token(credential_directory, Role.OPERATOR),
+        str(credential_directory / "ca.crt"),
+        timeout_seconds=timeout_seconds,
+        interval_seconds=0.1,
+        report_wait=lambda _reason: None,
+    )
+    with suppress(HistoryExistsError):
+        command.create_history(command.inspect_replicas())
 
 
 def print_event(event, **fields):

@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.deployment.faults import LONG_OUTAGE_SECONDS, OUTAGE_SECONDS
-from benchmarks.deployment.plan import create_client, get_snapshot_name, load_plan, parse_snapshot_name
+from benchmarks.deployment.plan import create_client, create_history, get_snapshot_name, load_plan, parse_snapshot_name
 from detnewton.formats.reports import RetrainState
 
 LISTED_RETRAIN_COUNT = 100
@@ -75,6 +75,7 @@ def parse_arguments():
 def main():
     arguments = parse_arguments()
     plan, name = load_plan(arguments.directory), arguments.name
+    create_history(arguments.directory, arguments.timeout_seconds)
     client = create_client(arguments.directory, timeout_seconds=arguments.timeout_seconds, model=name)
     worker_count = sum(machine.worker_count for machine in plan.machines.values())
     id_settings = {"ids": ["id*"]} if plan.series[name].id_columns else {}

@@ -29,9 +29,10 @@ def test_nodes_from_init_train_over_tls(tmp_path):
         stack.enter_context(run_node("relay", *config, "--name", "relay-0"))
         stack.enter_context(run_node("worker", *config, "--name", "shard-0"))
         stack.enter_context(run_node("worker", *config, "--name", "second", "--site", "eu"))
-        connection = ["--url", f"https://{replica}", "--connect-timeout", 120]
-        connection += ["--token-file", tmp_path / "credentials/operator.token"]
+        connection = ["--url", f"https://{replica}", "--token-file", tmp_path / "credentials/operator.token"]
         connection += ["--ca-file", tmp_path / "credentials/ca.crt"]
+        assert run_command("bootstrap", *connection).returncode == 0
+        connection += ["--connect-timeout", 120]
         result = run_command("retrain", "hour-0", "--wait", *connection)
         assert result.returncode == 0, result.stderr
         model = Model.decode_json(run_command("model", "get", *connection).stdout)

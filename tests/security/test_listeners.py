@@ -11,6 +11,7 @@ import pytest
 
 from detnewton.cluster.ports import HOST, PortReservations
 from testing.commands import COMMAND, run_command
+from testing.deployment import bootstrap_deployment
 from testing.processes import run_process
 from testing.waiting import wait_until
 
@@ -39,6 +40,7 @@ def deployment(tmp_path_factory):
             arguments = [*COMMAND, command, "--config", directory / "deployment.toml", "--name", name]
             stack.enter_context(run_process(arguments, stderr=log))
             wait_until(lambda name=name: is_listening(name))
+        bootstrap_deployment(directory / "deployment.toml")
         token = (directory / "credentials/operator.token").read_text().strip()
         yield SimpleNamespace(open_connection=open_connection, log_path=log_path, token=token)
 

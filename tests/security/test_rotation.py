@@ -15,7 +15,6 @@ from detnewton.security.credentials import (
     load_worker_credentials,
     read_token,
 )
-from detnewton.security.predecessors import read_predecessors
 from detnewton.security.rotation import ROTATION_TARGETS, RotationPhase, rotate_authority
 from detnewton.security.tokens import Role
 from testing.commands import run_command, run_successfully
@@ -163,13 +162,3 @@ def test_finish_after_an_interrupted_activation_keeps_the_new_tokens(enter_phase
     replica = enter_phase("finish")
     for role in (Role.OPERATOR, Role.READER):
         assert replica.identify_role(read_token(tmp_path, role)) is role
-
-
-def test_certificate_for_a_new_replica_name_records_the_existing_replicas(tmp_path):
-    path = tmp_path / "deployment" / "deployment.toml"
-    run_successfully("init", path.parent, f"--data={tmp_path}", *(f"--replica=127.0.0.{host}" for host in (1, 2, 3)))
-    path.write_text(path.read_text().replace('name = "replica-2"', 'name = "added"'))
-    for phase in RotationPhase:
-        run_successfully("credential", "rotate", phase, "--config", path)
-        assert read_predecessors(path.parent / "credentials", "added") == {"replica-0", "replica-1", "replica-2"}
-        assert read_predecessors(path.parent / "credentials", "replica-0") == set()

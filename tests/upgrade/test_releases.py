@@ -19,7 +19,7 @@ from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.formats.codec import read_format_version
 from detnewton.storage.log.offline import iterate_chain, open_indexes, read_blob
 from testing.commands import run_successfully
-from testing.deployment import run_node
+from testing.deployment import bootstrap_deployment, run_node
 from testing.http import send_request
 from testing.reference import Dataset, compute_gap, read_dataset
 from tests.upgrade.stored_clusters import (
@@ -253,6 +253,7 @@ def test_deployment_retrains_from_a_manifest_and_a_model_file(extract_fixture):
         for path in (data_directory / "hour-6").glob("*.parquet"):
             site = ["--site", "eu"] if path.stem == "small" else []
             stack.enter_context(run_node("worker", "--config", config_path, "--name", path.stem, *site))
+        bootstrap_deployment(config_path)
         connection = ["--url", f"https://{HOST}:{replica_port}", "--connect-timeout", 120]
         connection += ["--token-file", credential_directory / "operator.token"]
         connection += ["--ca-file", credential_directory / "ca.crt"]

@@ -311,6 +311,20 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     latest_version: int | None
 
 
+class BootstrapStatus(msgspec.Struct, frozen=True):
+    process_ids: dict[str, str]
+    """By name, of the replicas that have answered. Each changes when its replica restarts."""
+    history_names: list[str]
+    """The replicas that have a history."""
+    problem: str
+    """Why no history may be created now; empty if one may."""
+
+
+class BootstrapRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    process_ids: dict[str, str]
+    """From a `BootstrapStatus` without a `problem`. With any other value, nothing changes."""
+
+
 class ReplicaSetRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     replicas: list[ReplicaConfig]
     """The set to reach. Each request adds or removes at most one replica."""

@@ -26,6 +26,7 @@ COMMANDS = {
     "init": "Create a deployment's configuration, certificates and tokens",
     "credential": "Issue a credential for a worker or a relay",
     "coordinator": "Run one coordinator replica",
+    "bootstrap": "Create the empty history of a new deployment, whose replicas wait for it",
     "worker": "Run one worker",
     "relay": "Run one relay",
     "manifest": "Describe a snapshot's shards",

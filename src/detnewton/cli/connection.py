@@ -11,7 +11,7 @@ from detnewton.errors import InputError
 from detnewton.formats.settings import DEFAULT_MODEL
 
 
-def add_connection_options(parser: argparse.ArgumentParser) -> None:
+def add_connection_options(parser: argparse.ArgumentParser, *, has_timeout: bool = True) -> None:
     group = parser.add_argument_group("connection")
     source = group.add_mutually_exclusive_group()
     source.add_argument("--state-directory", type=Path, metavar="DIR", help="the directory of a running `cluster up`")
@@ -20,6 +20,8 @@ def add_connection_options(parser: argparse.ArgumentParser) -> None:
     )
     group.add_argument("--token-file", type=Path, metavar="FILE", help="holds the token (default: $DETNEWTON_TOKEN)")
     group.add_argument("--ca-file", metavar="FILE", help="the CA certificate (default: $DETNEWTON_CA_FILE)")
+    if not has_timeout:
+        return
     group.add_argument(
         "--connect-timeout",
         type=parse_seconds,
@@ -34,6 +36,12 @@ def add_model_option(parser: argparse.ArgumentParser) -> None:
 
 
 def create_client(arguments: argparse.Namespace, model: str = DEFAULT_MODEL) -> Client:
+    urls, token, ca_file = read_connection(arguments)
+    return Client(urls, token, model=model, ca_file=ca_file, timeout_seconds=arguments.connect_timeout)
+
+
+def read_connection(arguments: argparse.Namespace) -> tuple[list[str], str, str | None]:
+    """Return the replicas' URLs, the token and the CA file."""
     token: str | None
     if arguments.state_directory:
         description = read_description(arguments.state_directory)
@@ -47,13 +55,7 @@ def create_client(arguments: argparse.Namespace, model: str = DEFAULT_MODEL) -> 
         token = _read_token(arguments.token_file)
     if not token:
         raise InputError("no token is given: pass --token-file or set DETNEWTON_TOKEN")
-    return Client(
-        urls,
-        token.strip(),
-        model=model,
-        ca_file=arguments.ca_file or ca_file,
-        timeout_seconds=arguments.connect_timeout,
-    )
+    return urls, token.strip(), arguments.ca_file or ca_file
 
 
 def _read_token(path: Path) -> str:

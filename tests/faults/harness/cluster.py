@@ -20,6 +20,7 @@ from detnewton.formats.settings import TimingSettings, TrainingSettings
 from detnewton.security.authority import create_credentials
 from detnewton.security.credentials import read_token
 from detnewton.security.tokens import Role
+from testing.deployment import create_bootstrap_command
 from tests.faults.harness.history import History
 from tests.faults.harness.network import NODE_HOST, PROXY_HOST, Listener, Network
 from tests.faults.harness.node import CONTEXT, NodeProcess
@@ -104,6 +105,16 @@ class Cluster:
         """Copy the configuration with `replica_names` to the machine of every replica."""
         for name in self._etcd_ports:
             write_config(self.build_config(replica_names), self.get_config_path(name))
+
+    def create_history(self):
+        """Do what `detnewton bootstrap` does. It blocks, and needs the proxies to run."""
+
+        def check_replicas(_reason):
+            assert [name for name in self.replicas if self.nodes[name].exit_code is not None] == []
+
+        urls = list(map(self.get_url, self.replicas))
+        command = create_bootstrap_command(self.build_config(self.replicas), urls, check_replicas)
+        command.create_history(command.inspect_replicas())
 
     def log_event(self, message):
         """Add a line to the nodes' log."""
@@ -213,4 +224,5 @@ async def open_cluster(
             stack.push_async_callback(node.kill)
             if node.name not in cluster.spares:
                 await node.start()
+        await asyncio.to_thread(cluster.create_history)
         yield cluster

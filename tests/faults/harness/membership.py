@@ -145,7 +145,7 @@ async def start_three_spares(trial):
     async def is_waiting_for_history():
         answers = [await trial.clients.send_request(name, "/readyz") for name in cluster.spares]
         assert all(status != HTTPStatus.OK for status, _ in answers)
-        return all(b"history may be on replica-0, replica-1, replica-2" in (body or b"") for _, body in answers)
+        return all(b"no data found (every replica is empty)" in (body or b"") for _, body in answers)
 
     await wait_until(is_waiting_for_history, "the added replicas wait for the history", 0.05)
     return path

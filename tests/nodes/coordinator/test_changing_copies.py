@@ -12,7 +12,7 @@ from detnewton import Client
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.deployment import load_config
 from testing.commands import COMMAND, run_command
-from testing.deployment import trust_unverified_copies
+from testing.deployment import bootstrap_deployment, trust_unverified_copies
 from testing.processes import run_process
 from testing.reference import compute_model_gap
 from testing.shards import build_columns
@@ -57,6 +57,7 @@ class Deployment(contextlib.ExitStack):
             self._start_node("worker", *credential, "--data-directory", self.directory / f"disk-{index}")
             for index, credential in enumerate(credentials)
         ]
+        bootstrap_deployment(self._config[1])
         token = (self.directory / "credentials/operator.token").read_text().strip()
         ca_file = str(self.directory / "credentials/ca.crt")
         self.client = Client([f"https://{address}"], token, ca_file=ca_file, timeout_seconds=120)

@@ -47,16 +47,12 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
 def rotate_credentials(arguments: argparse.Namespace) -> None:
     from detnewton.security.authority import issue_credentials
     from detnewton.security.credentials import CredentialLayout
-    from detnewton.security.predecessors import record_predecessors
     from detnewton.security.rotation import ROTATION_TARGETS, SIGNING_KEY, RotationPhase, rotate_authority
 
     config, phase = load_config(arguments.config), RotationPhase(arguments.phase)
     if arguments.only and phase is not RotationPhase.PREPARE:
         raise InputError(f"--only belongs to `prepare`; `{phase}` continues with what that has selected")
     targets = rotate_authority(config.security.directory, phase, set(arguments.only or ROTATION_TARGETS))
-    for coordinator in config.coordinators:
-        if not CredentialLayout(config.security.directory).get_replica_directory(coordinator.name).exists():
-            record_predecessors(config.security.directory, coordinator.name)
     issue_credentials(
         config.security.directory,
         replicas={coordinator.name: get_certificate_hosts(coordinator) for coordinator in config.coordinators},

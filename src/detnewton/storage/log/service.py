@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Callable, Collection, Mapping
+from collections.abc import AsyncIterator, Collection, Mapping
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -16,6 +16,7 @@ from detnewton.config.consensus import compute_majority
 from detnewton.config.history import HistoryConfig
 from detnewton.storage.consensus.directory import ForeignDiskError
 from detnewton.storage.consensus.recovery.evictions import Evictions
+from detnewton.storage.consensus.recovery.messages import ArchiveState
 from detnewton.storage.consensus.store import Store
 from detnewton.storage.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.storage.log.appender import Appender
@@ -166,11 +167,14 @@ class History:
             cluster_id=self._index.state.head.committed_cluster_id,
         )
 
-    @property
-    def may_seed_store(self) -> bool:
-        """Whether a restore or a forced recovery has declared this history current, so that it may fill a new store."""
+    def read_archive_state(self) -> ArchiveState:
+        """The directory may have been emptied or mounted since the state was loaded, so its files are checked too."""
         state = self._index.state
-        return state.is_authoritative or (state.head.committed_cluster_id is not None and state.head.is_provisional)
+        if state.version or state.head.committed_cluster_id:
+            is_restored = state.is_authoritative and self._index.state_path.exists()
+            return ArchiveState.RESTORED if is_restored else ArchiveState.COMMITTED
+        has_files = any(self._index.versions_path.glob("*")) or any(self._index.blobs.path.glob("*"))
+        return ArchiveState.PARTIAL if has_files else ArchiveState.EMPTY
 
     def get_base_cluster_id(self) -> str:
         """Return "" while the disk holds no commit."""
@@ -197,14 +201,13 @@ class History:
         if self._replica_list is not None:
             await self.store_replica_list(self._replica_list)
 
-    async def catch_up(self, *, force: bool = False, check_empty_start: Callable[[], None] = lambda: None) -> None:
+    async def catch_up(self, *, force: bool = False) -> None:
         """Copy whatever this replica may have acknowledged and lost, retrying until enough peers have answered.
 
         `force` accepts any number of peers, and lets this replica advance a store that has lost committed versions.
         If the disk cannot be written, this returns, so that the other replicas do not wait for this one's member.
         The replica then keeps its `problem`, and counts as not caught up, until `open_log` has finished the copy.
         Raises `ForeignDiskError` if only an empty data directory can join the peers.
-        If no disk holds a commit, this retries while `check_empty_start` raises `HistoryUnavailableError`.
         """
 
         def report_start() -> None:
@@ -215,8 +218,6 @@ class History:
         while True:
             try:
                 await copy_from_peers(self._archive, report_start, await self._fetch_eviction_ids(), is_forced=force)
-                if not force and self._index.state.head.committed_cluster_id is None:
-                    check_empty_start()
                 break
             except ForeignDiskError as error:
                 self._catch_up_problem = str(error)
@@ -229,7 +230,7 @@ class History:
             if delay_seconds < _MAX_CATCH_UP_DELAY_SECONDS <= delay_seconds * 1.2:
                 logger.warning("%s", self._catch_up_problem)
             delay_seconds = min(delay_seconds * 1.2, _MAX_CATCH_UP_DELAY_SECONDS)
-        if force:
+        if force and self._index.state.head.committed_cluster_id:
             await self._local.run_write(partial(self._index.update_state, is_authoritative=True))
         self._catch_up_problem = None
 

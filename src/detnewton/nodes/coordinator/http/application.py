@@ -12,7 +12,7 @@ from detnewton.api.openapi import build_openapi_document
 from detnewton.api.routes import ROUTES, Access, Route
 from detnewton.control.errors import ApiError
 from detnewton.errors import InputError
-from detnewton.nodes.coordinator.http import coefficients, models, monitoring, replicas, retrains
+from detnewton.nodes.coordinator.http import bootstrap, coefficients, models, monitoring, replicas, retrains
 from detnewton.nodes.coordinator.http.call import Call, create_error_response, create_json_response, decode_call
 from detnewton.nodes.coordinator.http.forwarding import WriteHandler, run_on_leader
 from detnewton.nodes.coordinator.leadership.term import UNAVAILABLE_ERRORS
@@ -54,6 +54,8 @@ _READ_HANDLERS: Iterable[ReadHandler] = (
     monitoring.get_readiness,
     monitoring.get_metrics,
     get_openapi_document,
+    bootstrap.inspect_replicas,
+    bootstrap.create_history,
 )
 _WRITE_HANDLERS: Iterable[WriteHandler] = (
     models.revert_model,
