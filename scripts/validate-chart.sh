@@ -38,14 +38,14 @@ kubectl config set-context local --cluster local --user admin --namespace ml
 kubectl config use-context local
 wait_until kubectl get --raw /readyz
 kube-controller-manager --kubeconfig "$KUBECONFIG" --secure-port 0 --leader-elect=false \
-    --controllers deployment,replicaset,statefulset,disruption,serviceaccount >controllers.log 2>&1 &
+    --controllers deployment,job,replicaset,statefulset,disruption,serviceaccount >controllers.log 2>&1 &
 kubectl create namespace ml
 kubectl label namespace ml pod-security.kubernetes.io/enforce=restricted
 
 bash -euo pipefail -c "$(sed -n '/^```sh/,/^```$/{/^```/!p}' "$repository/deploy/helm/README.md")"
 
 has_every_pod() {
-    [ "$(kubectl get pods --output name | wc -l)" = 26 ] &&
+    [ "$(kubectl get pods --output name | wc -l)" = 27 ] &&
         [ "$(kubectl get poddisruptionbudgets --output 'jsonpath={.items[*].status.expectedPods}')" = "20 5" ]
 }
 wait_until has_every_pod
@@ -58,5 +58,5 @@ for source in (source for volume in volumes for source in volume.get("projected"
     ((kind, reference),) = source.items()
     assert {item["key"] for item in reference["items"]} == objects[kind.lower(), reference["name"]]["data"].keys()
 '
-kubectl get statefulsets,deployments,poddisruptionbudgets,persistentvolumeclaims,services
+kubectl get jobs,statefulsets,deployments,poddisruptionbudgets,persistentvolumeclaims,services
 echo "the chart is valid"

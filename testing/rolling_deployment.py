@@ -8,6 +8,7 @@ from detnewton import Client
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.security.tls import create_client_context
 from testing.commands import COMMAND, run_successfully
+from testing.deployment import bootstrap_deployment
 from testing.processes import NodeProcesses
 from testing.waiting import wait_until
 
@@ -83,6 +84,7 @@ def run_rolling_deployment(directory, relay_count=0, worker_count=1):
         with deployment.processes:
             for name in deployment.names:
                 deployment.start_node(name)
+            bootstrap_deployment(directory / "operator/deployment.toml")
             for name in deployment.names:
                 deployment.wait_for_node(name, deployment.create_client("reader"))
             yield deployment

@@ -87,6 +87,7 @@ def test_guide_leads_to_a_published_model_and_an_audited_backup(tmp_path):
         for index, site in enumerate(SITES):
             stack.enter_context(guide.run_node("relay", f"relay-{index}"))
             stack.enter_context(guide.run_node("pool", f"pool-{site}", host=f"w{index}"))
+        guide.run_block("detnewton bootstrap")
         guide.run_block("detnewton status")
         second_paths = write_spark_hour(day_directory / "hour=06", file_count=4, seed=2)
         stack.enter_context(guide.run_node("pool", "pool-east", host="w3"))
@@ -112,8 +113,9 @@ def test_shards_with_escaped_unit_names_train_from_their_own_disks(tmp_path):
             (disk / "hour-0/_SUCCESS").touch()
             stack.enter_context(guide.run_node("worker", f"shard={index}", options=["--data-directory", disk]))
         url, credentials = f"https://127.0.0.1:{guide.ports['c0']}", tmp_path / "sharded/credentials"
-        connection = ["--url", url, "--connect-timeout", 120, "--ca-file", credentials / "ca.crt"]
-        connection += ["--token-file", credentials / "operator.token"]
+        connection = ["--url", url, "--ca-file", credentials / "ca.crt", "--token-file", credentials / "operator.token"]
+        assert run_command("bootstrap", *connection).returncode == 0
+        connection += ["--connect-timeout", 120]
         result = run_command("retrain", "hour-0", "--wait", *connection)
         assert result.returncode == 0, result.stderr
         model = Model.decode_json(run_command("model", "get", *connection).stdout)

@@ -83,8 +83,10 @@ def test_restored_cluster_keeps_its_schedule_paused(start_cluster, tmp_path):
     original.stop()
     (data_directory / "hour-1/_SUCCESS").touch()
     backup = run_command("backup", "--state-directory", original.state_directory, "--output", tmp_path / "backup")
-    target = ["--data-directory", tmp_path / "restored/replicas/replica-0", "--minimum-version", 20]
-    assert (backup.returncode, run_command("restore", tmp_path / "backup", *target).returncode) == (0, 0)
+    assert backup.returncode == 0
+    for index in range(3):
+        target = ["--data-directory", tmp_path / f"restored/replicas/replica-{index}", "--minimum-version", 20]
+        run_successfully("restore", tmp_path / "backup", *target)
     restored = start_cluster(data_directory, *options, state_directory=tmp_path / "restored")
     assert restored.client.wait_for_model(21, timeout_seconds=2) is None
     revision = json.loads(send_request(f"{restored.urls[0]}/readyz", restored.operator_token)[2])["revision"]

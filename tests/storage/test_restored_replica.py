@@ -15,6 +15,7 @@ from testing.waiting import wait_until_async
 
 def build_replica(archive_replica, **fields):
     consensus = MagicMock(store=archive_replica.store, problem=None, wait_until_ready=AsyncMock())
+    consensus.bootstrapper.lacks_history = False
     return Replica(
         config=None,
         identity=SimpleNamespace(name=archive_replica.name),

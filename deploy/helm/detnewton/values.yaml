@@ -4,6 +4,8 @@ caCertificate: ""
 # Change it to restart every pod after the Secrets have changed.
 credentialRevision: ""
 clusterDomain: cluster.local
+# Whether `helm install` creates the history, with the operator token in the Secret RELEASE-operator.
+bootstrap: true
 
 image:
   repository: ""

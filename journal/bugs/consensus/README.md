@@ -92,4 +92,4 @@
 - [A value that was damaged before its first read was served](unread-damage-is-served.md)
 - [A retrain that waits for disk space fills the disk that has room (partly open)](waiting-retrain-fills-healthy-disk.md)
 - [An emptied replica with the target's configuration blocked `replica apply`](emptied-replica-blocks-replica-apply.md)
-- [New replicas that had copied the archive started a second etcd cluster (partly open)](copied-archive-starts-second-etcd-cluster.md)
+- [New replicas that had copied the archive started a second etcd cluster](copied-archive-starts-second-etcd-cluster.md)

@@ -30,3 +30,5 @@ A restore lifts it, and so does a forced recovery of that replica, or of a peer 
 In a rebuild, an unrestored replica whose disk was full during its copy needs a restart.
 If release 0.5.0 has restored a deployment that lacks a predecessor, a replica that first starts on an empty disk needs its own restore or `--force-recovery`.
 Certificates of release 0.5.0 have no list of predecessors, and so lack this protection until they are issued again.
+
+**Since replaced.** [Only a command creates a history](../../decisions/explicit-bootstrap.md), so this inference and its tests are deleted.

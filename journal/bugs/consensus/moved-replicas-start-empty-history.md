@@ -17,3 +17,5 @@ a file, so that `restore` still accepts its directory. The command now names the
 **Cost.** A new deployment whose single replica, or majority, was replaced before its first start needs `init` again or `--force-recovery`. If the same address,
 configuration and credentials are copied to an empty machine, every input equals that of a first start, so that still begins an empty history.
 `test_single_replica_starts_no_empty_history_after_its_disk_is_lost` is an expected failure.
+
+**Since replaced.** [Only a command creates a history](../../decisions/explicit-bootstrap.md), so this inference and its tests are deleted.

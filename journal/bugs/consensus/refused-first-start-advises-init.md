@@ -12,3 +12,5 @@ Its message omitted the option that applies.
 **Test.** `tests/nodes/coordinator/test_empty_start.py`.
 
 **Cost.** None.
+
+**Since replaced.** [Only a command creates a history](../../decisions/explicit-bootstrap.md), so this inference and its tests are deleted.

@@ -9,3 +9,5 @@
 **Test.** `test_certificate_for_a_new_replica_name_records_the_existing_replicas` in `tests/security/test_rotation.py`.
 
 **Cost.** None.
+
+**Since replaced.** [Only a command creates a history](../../decisions/explicit-bootstrap.md), so this inference and its tests are deleted.

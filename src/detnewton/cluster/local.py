@@ -10,6 +10,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from detnewton.client import Client, UnavailableError
+from detnewton.cluster.bootstrap import BootstrapCommand, HistoryExistsError
 from detnewton.cluster.description import (
     ClusterDescription,
     CoordinatorDescription,
@@ -24,7 +25,7 @@ from detnewton.cluster.state import StateDirectory, open_state_directory
 from detnewton.cluster.topology import Topology, build_config
 from detnewton.concurrency.resources import count_cores
 from detnewton.config.deployment import DeploymentConfig, write_config
-from detnewton.errors import DetnewtonError
+from detnewton.errors import DetnewtonError, InputError
 from detnewton.readers.system_memory import find_default_memory_limit
 from detnewton.storage.consensus.binary import find_etcd
 
@@ -61,7 +62,10 @@ class LocalCluster:
 
         self.config = build_config(self.topology, self.state, self._ports, data_root, worker_count)
         directory = self.state.credential_directory
-        (authority.issue_credentials if authority.has_credentials(directory) else authority.create_credentials)(
+        is_new = not authority.has_credentials(directory)
+        if is_new:
+            self.state.bootstrap_marker_path.touch()
+        (authority.create_credentials if is_new else authority.issue_credentials)(
             directory,
             replicas={coordinator.name: [HOST] for coordinator in self.config.coordinators},
             relays={relay.name: [HOST] for relay in self.config.relays},
@@ -105,12 +109,36 @@ class LocalCluster:
     def wait_until_ready(self) -> None:
         """Wait until every replica is ready, one of them leads, and every worker is connected to it."""
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
+        self._require_history()
         while problem := self._find_start_problem():
-            if exits := self.describe_exits():
-                raise DetnewtonError(f"the cluster did not start: {exits[0]}")
+            self._check_exits()
             if time.monotonic() > deadline:
                 raise DetnewtonError(f"the cluster is not ready after {START_TIMEOUT_SECONDS:g} s: {problem}")
             time.sleep(POLL_INTERVAL_SECONDS * (1 + len(self._workers) / 20))  # The status lists every worker.
+
+    def _check_exits(self) -> None:
+        if exits := self.describe_exits():
+            raise DetnewtonError(f"the cluster did not start: {exits[0]}")
+
+    def _require_history(self) -> None:
+        """Create the history of a new state directory, unless one was restored into it. Any other must have one."""
+        command = BootstrapCommand(
+            self.config.get_replica_urls(),
+            self._operator_token,
+            self._ca_file,
+            timeout_seconds=START_TIMEOUT_SECONDS,
+            interval_seconds=POLL_INTERVAL_SECONDS * len(self.config.coordinators),
+            report_wait=lambda _reason: self._check_exits(),
+        )
+        with contextlib.suppress(HistoryExistsError):
+            request = command.inspect_replicas()
+            if not self.state.bootstrap_marker_path.exists():
+                raise InputError(
+                    f"the state directory {self.state.path} has been used, but its replicas have no data: restore a "
+                    "backup into their data directories, or use a new state directory"
+                )
+            command.create_history(request)
+        self.state.bootstrap_marker_path.unlink(missing_ok=True)
 
     def _find_start_problem(self) -> str | None:
         if not (self.worker_group.has_started_all() and self.server_group.has_started_all()):

@@ -35,6 +35,11 @@ class StateDirectory:
         return self.path / "local-credentials"
 
     @property
+    def bootstrap_marker_path(self) -> Path:
+        """Exists from the creation of the directory's credentials until that of its history."""
+        return self.path / "local-bootstrap-pending"
+
+    @property
     def description_path(self) -> Path:
         return self.path / DESCRIPTION_FILE_NAME
 

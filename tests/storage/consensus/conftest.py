@@ -12,7 +12,7 @@ def start_replica_set(tmp_path):
 
         def start_replica_set(replica_count=3, **options):
             replicas = stack.enter_context(ReplicaSet(tmp_path, replica_count, **options))
-            replicas.start_replicas(replicas.names)
+            replicas.start_new_cluster(replicas.names)
             replicas.wait_until_ready(replicas.names)
             replicas.write_version("a", 1)
             for name in replicas.names:

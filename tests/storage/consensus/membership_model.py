@@ -9,6 +9,8 @@ replica has reported, or every one that is not evicted and has a current disk. I
 middle of a membership change, which needs an operator but loses nothing.
 It is "delayed" if it is stuck only until a member that started from a partial view has timed out.
 
+`creation_model` covers what precedes the first entry: the creation of the log.
+
 Usage: python -m tests.storage.consensus.membership_model [PROCESS_COUNT [SCENARIO ...]]
 """
 

@@ -21,6 +21,7 @@ from detnewton.concurrency.tasks import run_in_background
 from detnewton.config.consensus import ConsensusConfig
 from detnewton.security.credentials import CredentialLayout
 from detnewton.storage.consensus.etcd.member import EtcdMember
+from detnewton.storage.consensus.recovery.creation import collect_process_ids, find_bootstrap_problem, has_history
 from detnewton.storage.consensus.recovery.peers import Peers
 from detnewton.storage.consensus.recovery.reconfiguration import ChangeDelayedError
 from detnewton.storage.consensus.service import open_consensus
@@ -66,6 +67,14 @@ class Replica:
         if self.separation:
             self.separation.cancel()
         self.separation = asyncio.create_task(self.consensus.separate_leaders(asyncio.Lock))
+
+    async def bootstrap(self):
+        """Make one attempt of `detnewton bootstrap`. Return whether a replica has a history, or will create one."""
+        names, reports = await self.consensus.bootstrapper.collect_reports()
+        if find_bootstrap_problem(names, reports):
+            return any(map(has_history, reports.values()))
+        await self.consensus.bootstrapper.create_history(collect_process_ids(reports))
+        return True
 
     async def force_recovery(self):
         self.consensus.force_recovery()

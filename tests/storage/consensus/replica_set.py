@@ -62,6 +62,10 @@ class ReplicaSet(contextlib.ExitStack):
             command = [sys.executable, PROCESS_SCRIPT, *arguments, self.directory / "credentials"]
             self.processes.start_node(name, command)
 
+    def start_new_cluster(self, names):
+        self.start_replicas(names)
+        wait_until(lambda: self.retry_call(names[0], "bootstrap"))
+
     def kill_replicas(self, names):
         """SIGKILL only the replica processes. Their members must follow."""
         self.processes.kill_nodes(names)

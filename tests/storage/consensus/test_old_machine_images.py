@@ -101,7 +101,7 @@ def test_two_old_machine_images_serve_no_old_version_after_growth_to_five(tmp_pa
         former_replicas = replicas.replicas = {name: all_replicas[name] for name in "abc"}
         for name in "abde":
             replicas.exempt_from_eviction(name)
-        replicas.start_replicas("abc")
+        replicas.start_new_cluster("abc")
         replicas.wait_until_ready("abc")
         evict_third_replica(replicas)
         cluster_id = get_cluster_id(replicas)

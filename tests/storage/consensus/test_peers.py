@@ -14,7 +14,6 @@ from detnewton.storage.consensus.membership import Membership, MembershipTracker
 from detnewton.storage.consensus.recovery.messages import Phase, Report
 from detnewton.storage.consensus.recovery.peers import ROUTE_PREFIX, PeerError, Peers
 from detnewton.storage.consensus.recovery.routes import build_routes
-from testing.known_issues import check_expectation, expect_known_issue
 
 
 async def test_error_after_an_invalid_response_does_not_contain_the_token(tmp_path):
@@ -107,15 +106,3 @@ async def test_sent_membership_is_adopted_only_within_its_history(tmp_path, own_
             target = msgspec.structs.replace(replicas[2], url=str(server.make_url("")))
             assert await Peers(config, "a", session, sender).fetch_outside_report(target, sends_membership=True)
     assert receiver.current.list_names() == list(expected_names)
-
-
-@expect_known_issue("a report of release 0.5.0 does not name the history of its set")
-async def test_restored_replica_keeps_no_membership_of_a_survivor_of_release_0_5(tmp_path):
-    def build_report():
-        return Report("c", "", Phase.VOTING, membership=Membership(replicas[:3], generation=3))
-
-    async with serve_reports("abcde", build_report) as (session, replicas):
-        membership = MembershipTracker(config := ConsensusConfig(replicas), tmp_path)
-        membership.get_base_cluster_id = lambda: "restored-"
-        assert await Peers(config, "a", session, membership).fetch_report("c")
-    check_expectation(membership.current.list_names() == list("abcde"), membership.current.list_names())

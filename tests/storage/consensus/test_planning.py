@@ -121,7 +121,7 @@ def test_forced_recovery_does_not_start_beside_another_release():
 
 def test_initial_members_need_adjacent_etcd_releases():
     reports = {name: build_report(name, "abc", None, etcd_version=5) for name in "abc"}
-    reports["a"] = replace(reports["a"], etcd_version=4)
+    reports["a"] = replace(reports["a"], etcd_version=4, bootstrap_process_ids=dict.fromkeys("abc", ""))
     assert isinstance(plan_start("a", "abc", reports), Bootstrap)
     reports["c"] = replace(reports["c"], etcd_version=6)
     assert "etcd 3.4 cannot run with etcd 3.6 of replica c" in plan_start("a", "abc", reports).reason
@@ -130,6 +130,7 @@ def test_initial_members_need_adjacent_etcd_releases():
 def test_only_the_named_incarnation_becomes_an_initial_member():
     initial_members = {"a": "a1", "b": "b1", "c": "c1"}
     reports = build_reports(a=None, b=None, c=None)
+    reports["c"] = replace(reports["c"], bootstrap_process_ids=dict.fromkeys("abc", ""))
     assert plan_start("a", "abc", reports) == Bootstrap(initial_members)
     reports["a"] = Report("a", "a1", Phase.VOTING, has_quorum=True, initial_members=initial_members)
     assert plan_start("b", "abc", reports) == Bootstrap(initial_members)

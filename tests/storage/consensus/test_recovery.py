@@ -278,7 +278,7 @@ def test_empty_majority_does_not_found_a_second_cluster(start_replica_set):
     for name in "ab":
         replicas.replace_disk(name)
     replicas.start_replicas("ab")
-    replicas.wait_for_problem("a", "only if all replicas are empty: waiting for c")
+    replicas.wait_for_problem("a", "waiting for c to answer")
     replicas.start_replicas("c")
     for name in "abc":
         replicas.wait_for_problem(name, "a is empty; b is empty")
@@ -287,11 +287,11 @@ def test_empty_majority_does_not_found_a_second_cluster(start_replica_set):
 
 def test_crash_during_the_first_start(tmp_path):
     with ReplicaSet(tmp_path) as replicas:
-        replicas.start_replicas("abc")
+        replicas.start_new_cluster("abc")
         wait_until(lambda: replicas.get_members("a"))
         replicas.kill_replicas("bc")
         replicas.kill_replicas("a")
-        replicas.start_replicas("abc")
+        replicas.start_new_cluster("abc")
         replicas.write_version("a", 1)
         check_version(replicas, "abc", 1)
 

@@ -28,7 +28,7 @@ TIMEOUTS = ConsensusTimeouts(raft_election=5, read=30, write=30, unresponsive_me
 @pytest.fixture(scope="module")
 def etcd_directory(tmp_path_factory):
     with ReplicaSet(tmp_path_factory.mktemp("etcd"), timeouts=TIMEOUTS) as replicas:
-        replicas.start_replicas("abc")
+        replicas.start_new_cluster("abc")
         replicas.wait_until_ready("abc")
         yield replicas.directory / "b" / "consensus"
 

@@ -72,7 +72,7 @@ def test_version_is_read_again_after_the_executable_is_replaced(tmp_path):
 def test_each_release_gets_its_own_name_of_the_peer_address_option(monkeypatch, tmp_path, release, prefix):
     monkeypatch.setenv(ENVIRONMENT_VARIABLE, str(write_etcd_stub(tmp_path / "etcd", release)))
     with ReplicaSet(tmp_path) as replicas:
-        replicas.start_replicas("abc")
+        replicas.start_new_cluster("abc")
         wait_until((tmp_path / "etcd.json").exists)
     options = [item for item in json.loads((tmp_path / "etcd.json").read_text()) if "verification" in item.lower()]
     assert options == [f"--{prefix}peer-skip-client-san-verification=true"]

@@ -151,6 +151,7 @@ def create_deployment(arguments: argparse.Namespace) -> None:
     for name, site in pools.items():
         print_progress(f"start any number of workers in site {site} with `detnewton worker --name {name}`")
     print_progress(f"copy to each machine only ca.crt and its own node's files from {credential_directory}")
+    print_progress("start the replicas, and then run `detnewton bootstrap` once")
     if config.snapshots.shards and (key := config.snapshots.find_missing_bound(config.training.weight)):
         print_progress(f"warning: until snapshots.{key} is set, one late shard keeps a retrain from starting")
 

@@ -78,7 +78,6 @@ def apply_replicas(arguments: argparse.Namespace) -> None:
 def replace_replica(arguments: argparse.Namespace) -> None:
     from detnewton.security.authority import issue_credentials
     from detnewton.security.credentials import CredentialLayout
-    from detnewton.security.predecessors import record_predecessors, record_replacement
 
     path: Path = arguments.config.resolve()
     config = load_config(path)
@@ -89,15 +88,11 @@ def replace_replica(arguments: argparse.Namespace) -> None:
     elif declared:
         raise InputError("--listen-host and --etcd-listen-url require --address")
     directory = CredentialLayout(config.security.directory).get_replica_directory(arguments.name)
-    had_credentials = directory.exists()
     # The file is replaced only if it is still valid and the certificate could be issued.
     with replace_atomically(path, mode=stat.S_IMODE(path.stat().st_mode)) as temporary_path:
         temporary_path.write_text(text, "utf-8")
         coordinator = load_config(temporary_path).get_coordinator(arguments.name)
         issue_credentials(config.security.directory, replicas={coordinator.name: get_certificate_hosts(coordinator)})
-        record_predecessors(config.security.directory, coordinator.name)
-        if had_credentials:
-            record_replacement(config.security.directory, coordinator.name)
     if len(config.coordinators) == 1:
         print_progress(f"stop the replica, and copy its data directory {coordinator.data_directory} to the new machine")
     print_progress(f"copy {path}, ca.crt and {directory} to {coordinator.url}, and start `detnewton coordinator` there")

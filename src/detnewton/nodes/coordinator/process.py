@@ -13,9 +13,6 @@ from detnewton.nodes.coordinator.http.listener import serve_http
 from detnewton.nodes.coordinator.leadership.leader import Leader
 from detnewton.nodes.coordinator.replica import Replica
 from detnewton.nodes.coordinator.replica_set import (
-    check_empty_start,
-    check_single_start,
-    describe_absent_predecessors,
     follow_replica_set,
 )
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
@@ -24,9 +21,9 @@ from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.security.certificates import read_expiry_time
 from detnewton.security.credentials import load_replica_credentials
 from detnewton.security.http import create_peer_session
-from detnewton.security.predecessors import read_predecessors, read_replaced_names
 from detnewton.security.tls import create_server_context
 from detnewton.storage.backup.operations import check_restore_finished
+from detnewton.storage.consensus.bootstrap import SqliteBootstrapper
 from detnewton.storage.consensus.service import open_consensus
 from detnewton.storage.log.replica_list import ReplicaList
 from detnewton.storage.log.service import History
@@ -49,12 +46,12 @@ def run_coordinator(
 
 
 async def _run_replica(config: DeploymentConfig, name: str, force_recovery: bool, config_path: Path | None) -> None:
-    if len(config.coordinators) == 1 and not force_recovery:
-        check_single_start(config, name)
     async with open_replica(config, name, config_path) as replica:
         if force_recovery:
             replica.consensus.force_recovery()
-        if len(config.coordinators) == 1:  # With several replicas, consensus calls this before its member votes.
+        # With several replicas, consensus does the same before its member votes.
+        if isinstance(replica.consensus.bootstrapper, SqliteBootstrapper):
+            await replica.consensus.bootstrapper.wait_for_history()
             await replica.history.catch_up(force=force_recovery)
         await replica.run()
 
@@ -67,8 +64,6 @@ async def open_replica(config: DeploymentConfig, name: str, config_path: Path | 
     host, port = identity.get_listen_address()
     credentials = load_replica_credentials(config.security, name)
     ssl_context = create_server_context(credentials.tls, host)
-    predecessors = read_predecessors(config.security.directory, name)
-    replaced_names = read_replaced_names(config.security.directory, name)
 
     def read_configured_names() -> list[str]:
         return [item.name for item in (load_config(config_path) if config_path else config).coordinators]
@@ -78,18 +73,8 @@ async def open_replica(config: DeploymentConfig, name: str, config_path: Path | 
         # Consensus locks the data directory, so the history is opened second, and its first use waits for that.
         opened_history: asyncio.Future[History] = asyncio.get_running_loop().create_future()
 
-        def check_new_deployment() -> None:
-            assert consensus.reconfiguration is not None
-            check_empty_start(consensus.reconfiguration.membership.current, predecessors, replaced_names)
-
-        def find_bootstrap_problem() -> str | None:
-            assert consensus.reconfiguration is not None
-            if opened_history.result().may_seed_store:
-                return None
-            return describe_absent_predecessors(consensus.reconfiguration.membership.current, predecessors)
-
         async def catch_up_history(force: bool) -> None:
-            await (await asyncio.shield(opened_history)).catch_up(force=force, check_empty_start=check_new_deployment)
+            await (await asyncio.shield(opened_history)).catch_up(force=force)
 
         consensus = await stack.enter_async_context(
             open_consensus(
@@ -100,7 +85,7 @@ async def open_replica(config: DeploymentConfig, name: str, config_path: Path | 
                 certificates=credentials.etcd_tls,
                 before_voting=catch_up_history,
                 read_configured_names=read_configured_names,
-                find_bootstrap_problem=find_bootstrap_problem,
+                read_archive_state=lambda: history.read_archive_state(),
             )
         )
         history = History(identity.data_directory, consensus.peer_urls, session, config.history, consensus.evictions)

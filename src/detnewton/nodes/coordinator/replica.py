@@ -49,6 +49,13 @@ class _PeerResponse(NamedTuple):
     """The HTTP header."""
 
 
+def _describe_missing_history(identity: CoordinatorConfig, detail: str) -> str:
+    return (
+        f"no data found{f' ({detail})' if detail else ''}. For a new deployment, run `detnewton bootstrap`. Otherwise "
+        f"check that {identity.data_directory} was mounted when the replica started, or restore a backup"
+    )
+
+
 @dataclass(kw_only=True)
 class Replica:
     config: DeploymentConfig
@@ -129,6 +136,8 @@ class Replica:
     def get_health(self) -> Health:
         """Return what the replica knows about itself, without I/O."""
         reason = self.history.problem or self.consensus.problem or ("" if self.log else "starting")
+        if self.consensus.bootstrapper.lacks_history:
+            reason = _describe_missing_history(self.identity, reason if self.consensus.peer_urls else "")
         if time.time() > self.certificate_expiry_time:
             reason = "its certificate or the CA's has expired, so no new connection succeeds: replace the credentials"
         statistics = self.history.get_statistics()

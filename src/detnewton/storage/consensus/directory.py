@@ -11,6 +11,7 @@ from detnewton.files import create_directory
 
 DATABASE_NAME = "store.sqlite"
 MEMBER_DIRECTORY_NAME = "etcd"
+MEMBERSHIP_FILE_NAME = "membership"
 
 
 class ForeignDiskError(DetnewtonError):
@@ -35,8 +36,9 @@ def lock_directory(directory: Path) -> Iterator[None]:
 
 def check_store_kind(directory: Path, replica_count: int) -> None:
     """Refuse a directory of the other store, which would otherwise look like an empty one."""
-    other_name, other_count = (MEMBER_DIRECTORY_NAME, "several") if replica_count == 1 else (DATABASE_NAME, "1")
-    if (directory / other_name).exists():
+    other_names = [MEMBER_DIRECTORY_NAME, MEMBERSHIP_FILE_NAME] if replica_count == 1 else [DATABASE_NAME]
+    if any((directory / name).exists() for name in other_names):
+        other_count = "several" if replica_count == 1 else "1"
         raise InputError(
             f"{directory} was created with {other_count} replica(s), but {replica_count} are configured; "
             "to change the replica count, restore a backup into new data directories"

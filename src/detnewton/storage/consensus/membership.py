@@ -11,6 +11,7 @@ import msgspec
 
 from detnewton.config.consensus import ConsensusConfig, ReplicaConfig, compute_majority
 from detnewton.files import write_atomically
+from detnewton.storage.consensus.directory import MEMBERSHIP_FILE_NAME
 
 logger = logging.getLogger(__name__)
 
@@ -35,7 +36,7 @@ class MembershipTracker:
     """The newest membership that this replica has read from its disk, a peer's report or the store."""
 
     def __init__(self, config: ConsensusConfig, directory: Path) -> None:
-        self._path = directory / "membership"
+        self._path = directory / MEMBERSHIP_FILE_NAME
         self.current = self._read_file() or Membership(config.replicas)
         self.stored_generation = self.current.generation
         self.listeners: list[Callable[[], None]] = []

@@ -14,6 +14,7 @@ from detnewton.concurrency.tasks import run_in_background, run_periodically
 from detnewton.config.consensus import ConsensusConfig
 from detnewton.errors import InputError
 from detnewton.security.tls import TlsFiles
+from detnewton.storage.consensus.bootstrap import Bootstrapper, EtcdBootstrapper, SqliteBootstrapper
 from detnewton.storage.consensus.directory import check_store_kind, lock_directory
 from detnewton.storage.consensus.election import Election, FailureDetection
 from detnewton.storage.consensus.etcd.comparison import open_comparer
@@ -22,6 +23,7 @@ from detnewton.storage.consensus.etcd.store import open_etcd_store
 from detnewton.storage.consensus.membership import MembershipTracker
 from detnewton.storage.consensus.recovery.admissions import Admissions
 from detnewton.storage.consensus.recovery.evictions import Evictions
+from detnewton.storage.consensus.recovery.messages import ArchiveState
 from detnewton.storage.consensus.recovery.peers import Peers
 from detnewton.storage.consensus.recovery.reconfiguration import Reconfiguration
 from detnewton.storage.consensus.recovery.routes import build_routes
@@ -36,6 +38,7 @@ from detnewton.storage.consensus.store import Store, StoreError
 class Consensus:
     store: Store
     election: Election
+    bootstrapper: Bootstrapper
     routes: list[web.RouteDef] = field(default_factory=list)
     """To be served at once, behind the peer credential: no member starts until the supervisors reach each other."""
     peer_urls: Mapping[str, str] = field(default_factory=dict)
@@ -79,24 +82,24 @@ async def open_consensus(
     certificates: TlsFiles | None,
     before_voting: BeforeVoting,
     read_configured_names: Callable[[], list[str]] = list,
-    find_bootstrap_problem: Callable[[], str | None] = lambda: None,
+    read_archive_state: Callable[[], ArchiveState] = lambda: ArchiveState.EMPTY,
 ) -> AsyncIterator[Consensus]:
     """Open the store of the replica `name`. With several replicas, the member recovers in the background.
 
     `session` carries the peer credential. `before_voting` completes before an etcd member starts. Enter the block
     on a thread that outlives it, because the kernel kills the member when that thread exits.
     `read_configured_names` returns the replicas that the next start will find in the configuration. It may block.
-    `find_bootstrap_problem` returns why this replica must not be an initial member of a new etcd cluster.
+    `read_archive_state` describes the history beside the store, which decides whether a store may be created.
     """
     directory = data_directory / "consensus"
     check_store_kind(directory, len(config.replicas))
     if len(config.replicas) == 1:
-        context = _open_single(config, name, directory)
+        context = _open_single(config, name, directory, read_archive_state)
     elif certificates is None:
         raise InputError("more than one replica needs certificates, because etcd's peer links always use TLS")
     else:
         context = _open_replicated(
-            config, name, directory, session, certificates, before_voting, read_configured_names, find_bootstrap_problem
+            config, name, directory, session, certificates, before_voting, read_configured_names, read_archive_state
         )
     async with (
         context as consensus,
@@ -106,9 +109,13 @@ async def open_consensus(
 
 
 @asynccontextmanager
-async def _open_single(config: ConsensusConfig, name: str, directory: Path) -> AsyncIterator[Consensus]:
+async def _open_single(
+    config: ConsensusConfig, name: str, directory: Path, read_archive_state: Callable[[], ArchiveState]
+) -> AsyncIterator[Consensus]:
     async with open_sqlite_store(directory) as store:
-        yield Consensus(store, Election(store, name, config.timeouts))
+        yield Consensus(
+            store, Election(store, name, config.timeouts), SqliteBootstrapper(name, store, read_archive_state)
+        )
 
 
 @asynccontextmanager
@@ -120,7 +127,7 @@ async def _open_replicated(
     certificates: TlsFiles,
     before_voting: BeforeVoting,
     read_configured_names: Callable[[], list[str]],
-    find_bootstrap_problem: Callable[[], str | None],
+    read_archive_state: Callable[[], ArchiveState],
 ) -> AsyncIterator[Consensus]:
     member = EtcdMember(config.get_replica(name), config.timeouts, directory, certificates)
     open_store = partial(open_etcd_store, directory, config.timeouts)
@@ -132,7 +139,7 @@ async def _open_replicated(
             open_comparer(config, member, store, certificates, peers.query_witness, membership) as comparer,
         ):
             store.has_copied_database = member.database_origin.is_copy
-            supervisor = MemberSupervisor(config, member, store, peers, comparer, before_voting, find_bootstrap_problem)
+            supervisor = MemberSupervisor(config, member, store, peers, comparer, before_voting, read_archive_state)
             admissions = Admissions(store, peers, comparer)
             evictions = Evictions(store, peers, admissions, supervisor.state, member, config.timeouts)
             routes = build_routes(
@@ -169,5 +176,13 @@ async def _open_replicated(
                     await stack.enter_async_context(run_in_background(run_periodically(description, action, interval)))
                 stack.push_async_callback(supervisor.runner.transfer_leadership)
                 yield Consensus(
-                    store, election, routes, peers.urls, evictions, reconfiguration, supervisor.state, separator
+                    store,
+                    election,
+                    EtcdBootstrapper(supervisor, peers),
+                    routes,
+                    peers.urls,
+                    evictions,
+                    reconfiguration,
+                    supervisor.state,
+                    separator,
                 )

@@ -136,6 +136,8 @@ def _prepare_database(connection: sqlite3.Connection, path: Path) -> None:
         [(format_version,)] = connection.execute("PRAGMA user_version").fetchall()
         if format_version == 0:
             connection.executescript(_SCHEMA)
+            # A log that is left beside this empty database would be applied to one that an operator copies over it.
+            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
         elif format_version != FORMAT_VERSION:
             raise InputError(f"{path} has format version {format_version}; this release reads {FORMAT_VERSION}")
     except sqlite3.Error as error:

@@ -21,6 +21,15 @@ class Phase(StrEnum):
     VOTING = "voting"
 
 
+class ArchiveState(StrEnum):
+    EMPTY = "empty"
+    PARTIAL = "partial"
+    """The archive has files of a history, but no commit that this process has loaded."""
+    COMMITTED = "committed"
+    RESTORED = "restored"
+    """A restore or a forced recovery has declared the archive's head current, and no store has that head yet."""
+
+
 class Disk(msgspec.Struct, frozen=True):
     log: LogState | None
     """None if the disk is empty or the log is unreadable."""
@@ -38,9 +47,14 @@ class Disk(msgspec.Struct, frozen=True):
     """Whether nothing but the disk shows that no replica was added since: see `BootRecord`."""
 
     @property
+    def has_data(self) -> bool:
+        """Whether the disk may have stored an entry from a leader. Term 1 holds only the initial membership."""
+        return bool(self.defect) or (self.log is not None and self.log.last_term > 1)
+
+    @property
     def is_blank(self) -> bool:
-        """Whether the disk has never stored an entry from a leader. Term 1 holds only the initial membership."""
-        return not self.defect and not self.start_problem and (self.log is None or self.log.last_term <= 1)
+        """Whether the disk can become that of an initial member."""
+        return not self.has_data and not self.start_problem
 
 
 class Report(msgspec.Struct, frozen=True):
@@ -56,7 +70,7 @@ class Report(msgspec.Struct, frozen=True):
     is_forced: bool = False
     etcd_version: int | None = None
     """The minor version of the replica's etcd executable, once it is known."""
-    initial_members: dict[str, str] = msgspec.field(default_factory=dict, name="founders")
+    initial_members: dict[str, str] = {}
     """The incarnations, by name, that form the new cluster which this member has started."""
     etcd_release: EtcdRelease | None = None
     quorum_round_trip_seconds: float | None = None
@@ -66,6 +80,13 @@ class Report(msgspec.Struct, frozen=True):
     membership: Membership | None = None
     stored_generation: int = 0
     """Of the membership on the replica's disk."""
+    process_id: str = ""
+    """Random, and constant for the life of the replica's process."""
+    archive: ArchiveState = ArchiveState.EMPTY
+    bootstrap_process_ids: dict[str, str] = {}
+    """The `process_id` of every replica, by name, if `detnewton bootstrap` has sent them to this replica."""
+    outside_urls: list[str] = []
+    """Of the replicas that have recently asked this one for a report, and that are not among its peers."""
 
     @property
     def is_stopped(self) -> bool:
@@ -95,7 +116,7 @@ class AdmissionRequest(msgspec.Struct, frozen=True):
 
 
 class LearnerAdmission(msgspec.Struct, frozen=True):
-    voting_peer: str = msgspec.field(name="sponsor")
+    voting_peer: str
     member_id: int
     peer_urls: dict[str, str]
     """Of all members, the new learner included, by name."""

@@ -62,6 +62,8 @@ class Peers:
         self._probes: dict[str, asyncio.Task[Report | None]] = {}
         self._retired_generation = 0
         """The last generation whose removed replica has reported a stopped member."""
+        self._outside_request_times: dict[str, float] = {}
+        """By URL: the monotonic time of the last request from a replica that is not in `urls`."""
         self._session = session
         self._timeouts = config.timeouts
         self._update_urls()
@@ -145,6 +147,16 @@ class Peers:
     def compute_quorum_round_trip(self) -> float | None:
         seconds = sorted(map(self.get_round_trip, self.urls))[self.membership.majority - 2]
         return seconds if math.isfinite(seconds) else None
+
+    def record_caller(self, caller: Caller) -> None:
+        if self.urls.get(caller.name) != caller.url:
+            self._outside_request_times[caller.url] = time.monotonic()
+
+    def list_outside_urls(self) -> list[str]:
+        """Return the URLs of the running replicas that count this one as a peer, but are none of its own."""
+        min_time = time.monotonic() - self._timeouts.unresponsive_member
+        recent_urls = {url for url, request_time in self._outside_request_times.items() if request_time > min_time}
+        return sorted(recent_urls - set(self.urls.values()))
 
     def check_caller(self, caller: Caller) -> None:
         """Raise `PeerError` if `caller` is the former machine of a replica. Its disk is an old copy."""

@@ -42,12 +42,13 @@ from detnewton.config.consensus import compute_majority
 from detnewton.storage.consensus.compatibility import describe_incompatibility
 from detnewton.storage.consensus.etcd.versions import find_upgrade_conflict
 from detnewton.storage.consensus.etcd.wal import LogState
+from detnewton.storage.consensus.recovery.creation import find_creation_problem, format_names
 from detnewton.storage.consensus.recovery.messages import Disk, Phase, Report
 
 
 @dataclass(frozen=True, slots=True)
 class Bootstrap:
-    """Start a member of a new cluster."""
+    """Start a member of a new cluster. `creation` says when one may be created."""
 
     initial_members: dict[str, str]
 
@@ -102,14 +103,12 @@ def plan_start(
     if voting_peers := [other for other in names if other in reports and reports[other].has_quorum]:
         # This disk may still be needed, until the starting members have verified theirs.
         starting = [other for other, report in reports.items() if report.phase is Phase.STARTING]
-        return Wait(f"waiting for {_format_names(starting)} to finish starting") if starting else Rejoin(voting_peers)
+        return Wait(f"waiting for {format_names(starting)} to finish starting") if starting else Rejoin(voting_peers)
     if incompatible_names:
         # Their members may be running, so this also precedes a forced recovery.
         return Wait("; ".join(map(describe_incompatibility, sorted(incompatible_names))))
     if is_new_cluster:
-        if absent := _format_names([other for other in names if other not in disks]):
-            return Wait(f"no data found; a new cluster starts only if all replicas are empty: waiting for {absent}")
-        return Wait("starting a new cluster")
+        return Wait(find_creation_problem(names, reports) or "starting a new cluster")
     if start_problem := disks[name].start_problem:
         return Wait(start_problem)
     return _plan_restart(name, names, reports, disks, has_removed_member)
@@ -147,12 +146,9 @@ def _get_bootstrap_plan(name: str, names: Sequence[str], reports: Mapping[str, R
         if predecessor and predecessor.initial_members.get(name) == reports[name].incarnation:
             return Bootstrap(predecessor.initial_members)
         return None
-    initial_members = {
-        other: report.incarnation
-        for other, report in reports.items()
-        if report.phase is Phase.WAITING and report.disk and report.disk.is_blank
-    }
-    return Bootstrap(initial_members) if len(initial_members) == len(names) else None
+    if find_creation_problem(names, reports):
+        return None
+    return Bootstrap({other: reports[other].incarnation for other in names})
 
 
 def _plan_restart(
@@ -201,7 +197,7 @@ def _plan_restart(
     is_forced = any(report.is_forced for report in reports.values())
     if not is_proven and not is_forced:
         return Wait(
-            f"no quorum, and the disks of {_format_names(ranking)} cannot prove that they are current: {summary}"
+            f"no quorum, and the disks of {format_names(ranking)} cannot prove that they are current: {summary}"
         )
 
     if name in continuous and voters[name].commit_index < snapshot_index:
@@ -227,7 +223,7 @@ def _plan_restart(
             selected.add(other)
     if needs_all and name in usable and name not in selected | witnesses:
         return Wait(
-            f"the databases of {_format_names(selected)} are unconfirmed, and this disk is too far behind to decide"
+            f"the databases of {format_names(selected)} are unconfirmed, and this disk is too far behind to decide"
         )
     is_safe = name not in older - continuous or not can_elect_older(selected)
     if name not in selected or not is_safe:
@@ -289,7 +285,7 @@ def _has_quorum(logs: Collection[LogState]) -> bool:
 
 
 def _wait_for_quorum(names: Collection[str], summary: str = "") -> Wait:
-    return Wait(f"waiting for {_format_names(names)} to form a quorum; {summary}".removesuffix("; "))
+    return Wait(f"waiting for {format_names(names)} to form a quorum; {summary}".removesuffix("; "))
 
 
 def _get_cluster_logs(disks: Mapping[str, Disk]) -> dict[str, LogState]:
@@ -305,10 +301,6 @@ def _describe_disk(name: str, disk: Disk | None) -> str:
     if problem := disk.start_problem or disk.defect:
         return f"{name} cannot start ({problem})"
     return f"{name} is empty" if disk.log is None else f"{name} holds the data of a former member"
-
-
-def _format_names(names: Collection[str]) -> str:
-    return ", ".join(sorted(names))
 
 
 def must_stop_for_restart(own_report: Report, peer_reports: Sequence[Report], quorum_size: int) -> bool:

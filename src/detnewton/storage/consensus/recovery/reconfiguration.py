@@ -152,9 +152,7 @@ class Reconfiguration:
                     else self._peers.call_peer(name, "configuration", caller, list[str], self._timeout_seconds)
                 )
             except (PeerError, InputError) as error:
-                raise ChangeDelayedError(
-                    f"replica {name} cannot show its configuration; upgrade it if it runs release 0.5.0: {error}"
-                ) from error
+                raise ChangeDelayedError(f"replica {name} cannot show its configuration: {error}") from error
             if added_name not in configured_names:
                 raise ChangeDelayedError(f"copy the configuration that names {added_name} to replica {name}'s machine")
 

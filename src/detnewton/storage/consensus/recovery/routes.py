@@ -32,6 +32,7 @@ def build_routes(
     moves: dict[str, asyncio.Task[bool]] = {}
 
     async def exchange_report(caller: Caller) -> Report:
+        peers.record_caller(caller)
         peers.check_caller(caller)
         if caller.membership and peers.membership.current.generation < FIRST_GENERATION:
             peers.membership.adopt_membership(caller.membership)

@@ -16,7 +16,7 @@ logger = logging.getLogger(__name__)
 
 class MemberState:
     def __init__(self, name: str, store: EtcdStore) -> None:
-        self.report = Report(name, secrets.token_hex(16), Phase.PREPARING)
+        self.report = Report(name, secrets.token_hex(16), Phase.PREPARING, process_id=secrets.token_hex(16))
         self.problem: str | None = None
         self.is_ready = asyncio.Event()
         self.voter_status: MemberStatus | None = None

@@ -21,7 +21,14 @@ from detnewton.storage.consensus.etcd.store import EtcdStore
 from detnewton.storage.consensus.etcd.versions import find_cluster_conflict, find_upgrade_conflict
 from detnewton.storage.consensus.etcd.wal import LogReader
 from detnewton.storage.consensus.recovery.evictions import complete_disk
-from detnewton.storage.consensus.recovery.messages import AdmissionRequest, Disk, LearnerAdmission, Phase, Report
+from detnewton.storage.consensus.recovery.messages import (
+    AdmissionRequest,
+    ArchiveState,
+    Disk,
+    LearnerAdmission,
+    Phase,
+    Report,
+)
 from detnewton.storage.consensus.recovery.peers import PeerError, Peers
 from detnewton.storage.consensus.recovery.planning import Bootstrap, Plan, Rejoin, Resume, Wait, plan_start
 from detnewton.storage.consensus.recovery.runner import MemberError, MemberRunner, Start
@@ -48,7 +55,7 @@ class MemberSupervisor:
         peers: Peers,
         comparer: DatabaseComparer,
         before_voting: BeforeVoting,
-        find_bootstrap_problem: Callable[[], str | None],
+        read_archive_state: Callable[[], ArchiveState],
     ) -> None:
         self.state = MemberState(peers.caller.name, store)
         self.runner = MemberRunner(config, member, store, peers, self.state, comparer)
@@ -57,7 +64,7 @@ class MemberSupervisor:
         self._member = member
         self._peers = peers
         self._before_voting = before_voting
-        self._find_bootstrap_problem = find_bootstrap_problem
+        self._read_archive_state = read_archive_state
         self._log_reader = LogReader(member.data_directory)
         self._inspections: ReadCoalescer[None, Disk] = ReadCoalescer(
             lambda _: asyncio.to_thread(self._inspect_disk), retry_interval=None
@@ -65,11 +72,7 @@ class MemberSupervisor:
 
     async def read_report(self) -> Report:
         """Return the report for a peer. A starting member may have acknowledged writes since its disk was inspected."""
-        self.state.update_report(
-            silent_seconds=self._peers.get_silent_seconds(),
-            membership=self._membership.build_reported_membership(),
-            stored_generation=self._membership.stored_generation,
-        )
+        self._refresh_report()
         if self.state.report.phase is not Phase.STARTING:
             return self.state.report
         disk = await self._inspections.read_shared(None)
@@ -77,6 +80,15 @@ class MemberSupervisor:
             return self.state.report
         # A log that is being written can look damaged.
         return replace(self.state.report, disk=None if disk.defect else disk)
+
+    def _refresh_report(self) -> None:
+        self.state.update_report(
+            silent_seconds=self._peers.get_silent_seconds(),
+            membership=self._membership.build_reported_membership(),
+            stored_generation=self._membership.stored_generation,
+            archive=self._read_archive_state(),
+            outside_urls=self._peers.list_outside_urls(),
+        )
 
     async def supervise_member(self) -> NoReturn:
         backoff = _MINIMUM_INTERVAL
@@ -112,6 +124,8 @@ class MemberSupervisor:
                 self.state.update_report(disk=Disk(None))
                 await asyncio.Event().wait()
             self._membership.discard_foreign_membership()
+            if self._read_archive_state() is ArchiveState.RESTORED:  # It may fill the store of this set only.
+                await asyncio.to_thread(self._membership.write_file)
         start_time = time.monotonic()
         has_been_refused = False
         while True:
@@ -185,8 +199,6 @@ class MemberSupervisor:
             conflict = find_upgrade_conflict(etcd_version, self._member.read_data_release(), "this replica")
         disk = complete_disk(disk, self._member, self._membership)
         disk = replace(disk, start_problem=machine_problem or conflict or self.state.start_failure)
-        if disk.is_blank:  # No replica starts a new cluster with a disk that has a `start_problem`.
-            disk = replace(disk, start_problem=self._find_bootstrap_problem())
         self.state.update_report(phase=Phase.WAITING, disk=disk, etcd_version=etcd_version, etcd_release=release)
         if machine_problem:
             return Wait(machine_problem)
@@ -200,7 +212,9 @@ class MemberSupervisor:
 
     async def _plan_from_reports(self) -> Plan:
         name = self.state.report.name
-        reports = await self._peers.collect_reports() | {name: self.state.report}
+        reports = await self._peers.collect_reports()
+        self._refresh_report()
+        reports[name] = self.state.report
         if any(report.is_forced for report in reports.values()):
             self._peers.expire_silent_replicas()
         if not self._membership.has_replica(name):
