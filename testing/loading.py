@@ -40,8 +40,8 @@ class LoadedRows:
 
 
 def _read_features(block):
-    cells = block.tiles[:, : len(block.units)].astype(np.float64)
-    cells[:, block.error_columns] += block.error_tiles[:, : len(block.error_columns)]
+    cells = block.tiles.read_columns(block.positions).astype(np.float64)
+    cells[:, block.error_columns] += block.tiles.read_columns(block.error_positions)
     return cells.transpose(0, 2, 1).reshape(-1, len(block.units))[: block.row_count] * block.units + block.shifts
 
 

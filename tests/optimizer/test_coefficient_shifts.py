@@ -102,7 +102,10 @@ def test_the_sample_for_shifts_does_not_grow_with_the_rows_of_a_speculative_work
 
     _, small_peak_bytes = evaluate_splits(range(4))
     answer, large_peak_bytes = evaluate_splits(range(24))
-    assert large_peak_bytes < small_peak_bytes + 5 * rows.slices[0].block.tiles.nbytes
+    assert (
+        large_peak_bytes
+        < small_peak_bytes + 5 * rows.slices[0].block.tiles.read_columns(rows.slices[0].block.positions).nbytes
+    )
     assert answer[task.scoring_query.sum_count :].any()
     assert np.array_equal(answer, evaluate_splits(reversed(range(24)))[0])
 

@@ -60,7 +60,7 @@ def test_summary_is_exact_at_its_anchor_and_unbiased_elsewhere(chunk, thinned_sh
         assert_allclose(*(sum_named_segments(p, p.evaluate_points([anchor])) for p in (sample, whole)), atol=1e-6)
     errors = np.array([compute_sums(sample, point) for sample in samples]) - compute_sums(whole, point)
     assert (np.abs(errors.mean(axis=0)) <= 4 * errors.std(axis=0) / len(samples) ** 0.5 + 1e-9).all()
-    rare_counts = [np.count_nonzero(sample.block.tiles[:, 1]) for sample in samples]
+    rare_counts = [np.count_nonzero(sample.block.get_column(1)) for sample in samples]
     assert min(rare_counts) >= 14, "of the 16 rows of the rare column, only the 2 lightest are sampled"
     held_out_weight = np.mean([sample.block.held_out_weights.sum() for sample in samples])
     assert held_out_weight == pytest.approx(rows.held_out_weight_sum, rel=0.08)
@@ -74,7 +74,7 @@ def test_summary_keeps_every_row_of_a_rare_column_if_the_weights_are_equal(chunk
     rows = build_split_rows(design[:, :-1], weighted_rows.slices[0].block.labels[: len(design)], np.ones(len(design)))
     summaries = [summarize_chunk((rows, design, model, anchor), seed, thinned_share) for seed in range(60)]
     samples = [part for summary in summaries for part in (summary.slices[0], summary.check_slice)]
-    assert {np.count_nonzero(sample.block.tiles[:, 1]) for sample in samples} == {16}
+    assert {np.count_nonzero(sample.block.get_column(1)) for sample in samples} == {16}
 
 
 def test_leverages_and_row_limits_bound_every_row(chunk):

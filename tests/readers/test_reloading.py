@@ -13,7 +13,9 @@ from testing.shards import build_columns, write_columns
 
 
 def copy_tiles(directory, memory):
-    return np.hstack([block.tiles.ravel() for block in load_shard(directory, memory=memory).blocks])
+    return np.hstack(
+        [block.tiles.read_columns(block.positions).ravel() for block in load_shard(directory, memory=memory).blocks]
+    )
 
 
 def test_reused_memory_does_not_change_a_cell_or_the_padding(tmp_path):
@@ -35,10 +37,10 @@ def test_reused_memory_does_not_change_a_cell_or_the_padding(tmp_path):
 
 def test_only_unreferenced_tiles_are_reused():
     memory = TileMemory()
-    referenced = memory.allocate_tiles((1, 4, 32))[0]
+    referenced = memory.allocate_bytes(512)[:]
     referenced[:] = 1
-    memory.allocate_tiles((1, 4, 32))[:] = 2
-    reused = memory.allocate_tiles((100, 4, 32))
-    assert_array_equal(reused[0], 2)
+    memory.allocate_bytes(512)[:] = 2
+    reused = memory.allocate_bytes(51_200)
+    assert_array_equal(reused[:512], 2)
     reused[:] = 3
     assert_array_equal(referenced, 1)

@@ -280,7 +280,7 @@ class SplitCache:
         if (stored := rows.stored) and stored not in self._counted_columns:
             self._counted_columns.add(stored)
             self.used_byte_count += stored.byte_count
-            weakref.finalize(stored.block.tiles.base, self.release_bytes, stored.byte_count).atexit = False
+            weakref.finalize(stored.block.tiles.memory, self.release_bytes, stored.byte_count).atexit = False
 
     def _count_dictionary_bytes(self, growth: int) -> None:
         """The growth of a dictionary is known only afterwards. It displaces unallocated splits and spare pages."""

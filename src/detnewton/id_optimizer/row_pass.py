@@ -160,7 +160,7 @@ class RowPass:
         block = item.block
         exact_centers = (self._basis.centers - block.shifts) / block.units
         centers = np.clip(exact_centers, -1e30, 1e30).astype(np.float32)
-        tiles = block.tiles, block.positions
+        tiles = block.tiles.descriptor, block.positions
         call_kernel("measure_extremes", *tiles, centers, item.curvatures, deviations.view(np.int32))
         rounding_errors = 2.0**-21 * (deviations + np.abs(centers)) + np.abs(exact_centers - centers)
         return np.asarray((deviations + rounding_errors) * block.units / self._basis.scales)
@@ -197,7 +197,7 @@ class RowPass:
         densities = np.full(len(block.weights), base_density + id_densities)
         scales = self._basis.scales * (task.dense.dimension / base_density) ** 0.5
         basis_map = block.compute_basis_map(self._basis.centers, scales)
-        call_kernel("add_squared_norms", block.tiles, block.positions, *basis_map, densities)
+        call_kernel("add_squared_norms", block.tiles.descriptor, block.positions, *basis_map, densities)
         draws = np.random.default_rng(block.first_row).random(block.row_count)
         rows, count = np.empty(block.row_count, np.int64), np.empty(1, np.int64)
         call_kernel("select_rows", item.curvatures, group.scale, densities, draws, rows, count)

@@ -21,6 +21,7 @@ from detnewton.model.encoding import IdColumn
 from detnewton.model.id_types import StoredIdColumn
 from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.ids.block import IdBlock
+from detnewton.numerics.layout import ValueType
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, RowRoles, hash_values
@@ -361,7 +362,8 @@ class ChunkLoader:
         scratch, values = allocate_buffer(SCRATCH_BYTES), allocate_buffer(column_bytes * batch_size)
         addresses = values.ctypes.data + np.arange(len(columns)) % batch_size * column_bytes
         jobs[:, :, Job.TARGET_ADDRESS] += addresses
-        sources = np.column_stack([addresses, jobs[0, :, Job.ITEM_SIZE], columns])
+        value_types = np.where(jobs[0, :, Job.ITEM_SIZE] == 4, ValueType.FLOAT32, ValueType.FLOAT64)
+        sources = np.column_stack([addresses, value_types, columns])
         jobs, stack = jobs.transpose(1, 0, 2).copy(), np.empty(STACK_SHAPE, np.int64)
         for start in range(0, len(columns), batch_size):
             batch = slice(start, start + batch_size)

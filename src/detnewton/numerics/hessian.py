@@ -13,7 +13,8 @@ from detnewton.numerics.linear_solver import solve_lower, solve_upper
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.panel_memory import PANEL_MEMORY, count_panel_rows
-from detnewton.numerics.row_block import RowBlock, allocate_aligned, round_up
+from detnewton.numerics.row_block import RowBlock
+from detnewton.numerics.tiles import allocate_aligned, round_up
 
 _KERNEL_PANEL_ROW_COUNT = 512
 """Their products are accumulated in float32, and panels in float64."""
@@ -143,10 +144,9 @@ class HessianBuilder:
             is_kept = factors >= ordered[ordered.cumsum().searchsorted(_THINNED_CURVATURE_SHARE * ordered.sum())]
         limits = np.sqrt(moments.variances * (self._worker_row_count / _RARE_ROW_COUNT))
         columns = np.flatnonzero(np.maximum(moments.maxima - moments.means, moments.means - moments.minima) > limits)
-        bounds = np.empty((2, block.tiles.shape[1]))
-        bounds[:, block.positions] = (moments.means - block.shifts + [-limits, limits]) / block.units
-        call_kernel("mark_extreme_rows", block.tiles, block.positions[columns], bounds, is_kept)
-        tile_count, _, tile_row_count = block.tiles.shape
+        bounds = ((moments.means - block.shifts + [-limits, limits]) / block.units).take(columns, 1)
+        call_kernel("mark_extreme_rows", block.tiles.descriptor, block.positions[columns], bounds, is_kept)
+        tile_count, tile_row_count = block.tiles.tile_count, block.tiles.tile_row_count
         is_tile_sampled = np.diff(np.ceil(np.arange(tile_count + 1) * self._sampling_rate)) > 0
         others = (factors * ~is_kept).reshape(tile_count, tile_row_count)
         tile_totals = others.sum(axis=1)
@@ -168,7 +168,7 @@ class HessianBuilder:
         scratch = allocate_aligned((column_count, row_count), np.float32), np.zeros((1, row_count))
         lower, bounds = allocate_aligned((column_count, column_count), np.float64), np.empty(len(rows))
         basis_map = block.compute_basis_map(self._centers, self._scales)
-        selection = block.tiles, block.positions, rows, factors
+        selection = block.tiles.descriptor, block.positions, rows, factors
         call_kernel("accumulate_hessian", *selection, *basis_map, self._sketch, *scratch, lower, bounds)
         return lower[:dimension, :dimension], bounds
 

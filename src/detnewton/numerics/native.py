@@ -29,7 +29,7 @@ _SOURCE_MODULES = (
         f"numerics.jit.{name}"
         for name in ("compilation", "entry_points", "intrinsics", "matrix_intrinsics", "memory_access")
     ),
-    "numerics.jit.store_intrinsics",
+    *(f"numerics.jit.{name}" for name in ("store_intrinsics", "tile_intrinsics", "tile_kernels")),
     *(f"numerics.jit.{name}" for name in ("hessian_kernel", "kernels", "row_kernels", "sketch_kernel", "store_kernel")),
     *(f"readers.parquet.kernels.{name}" for name in ("checksum", "fields", "pages", "snappy", "thrift")),
 )

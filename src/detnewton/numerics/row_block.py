@@ -1,4 +1,4 @@
-"""Consecutive rows of a file, stored as float32 column-major tiles."""
+"""Consecutive rows of a file, stored as column-major tiles."""
 
 import math
 from collections.abc import Sequence
@@ -7,22 +7,21 @@ from typing import NamedTuple
 
 import numpy as np
 
-from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.layout import (
-    CACHE_LINE_BYTES,
-    COLUMN_GROUP_SIZE,
-    ROW_GROUP_SIZE,
+    BuilderField,
     Statistic,
+    TileField,
+    ValueType,
 )
 from detnewton.numerics.limits import MAX_MAGNITUDE
 from detnewton.numerics.metrics import split_by_class
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.tile_memory import TileMemory
+from detnewton.numerics.tiles import ColumnGroups, Tiles, copy_rows, group_columns, plan_panels
 
-_TILE_BYTES = 250 * 1024
-_MAX_TILE_ROW_COUNT = 256
 _SHIFT_SAMPLE_SIZE = 31
+_VALUE_TYPES = {np.dtype(value_type.name.lower()): value_type for value_type in ValueType}
 
 
 class InvalidValueError(ValueError):
@@ -40,7 +39,7 @@ class RowRoles(NamedTuple):
 
 @dataclass(frozen=True)
 class RowBlock:
-    """The raw value of a cell is `shifts[j] + units[j] * (tiles[t, positions[j], i] + any stored rounding error)`.
+    """The raw value of a cell is `shifts[j] + units[j] * (the cell at positions[j] + any stored rounding error)`.
 
     Without the errors, exactly collinear columns would be only nearly so, and the optimizer would fit the difference.
     Row arrays are padded to whole tiles. The tiles may also have the columns of other models.
@@ -48,12 +47,13 @@ class RowBlock:
 
     first_row: int
     row_count: int
-    tiles: np.ndarray
-    error_tiles: np.ndarray
-    """At `error_positions[k]`, it holds the rounding errors of column `error_columns[k]`."""
-    error_columns: np.ndarray
+    tiles: Tiles
     positions: np.ndarray
+    error_columns: np.ndarray
     error_positions: np.ndarray
+    """The float32 cells at `error_positions[k]` are the rounding errors of column `error_columns[k]`."""
+    groups: ColumnGroups
+    """Of `positions` and `error_positions`."""
     shifts: np.ndarray
     units: np.ndarray
     labels: np.ndarray
@@ -85,19 +85,18 @@ class RowBlock:
 
     def split_rows(self, target_row_count: int) -> list["RowBlock"]:
         """Return views of nearly equal size that cover the block."""
-        tile_count = len(self.tiles)
+        tile_count = self.tiles.tile_count
         step = math.ceil(tile_count / math.ceil(self.row_count / target_row_count))
         return [self._slice_tiles(start, start + step) for start in range(0, tile_count, step)]
 
     def _slice_tiles(self, start_tile: int, stop_tile: int) -> "RowBlock":
-        start, stop = start_tile * self.tiles.shape[2], stop_tile * self.tiles.shape[2]
+        start, stop = start_tile * self.tiles.tile_row_count, stop_tile * self.tiles.tile_row_count
         held_out = slice(*np.searchsorted(self.held_out_rows, [start, stop]))
         return replace(
             self,
             first_row=self.first_row + start,
             row_count=min(stop, self.row_count) - start,
-            tiles=self.tiles[start_tile:stop_tile],
-            error_tiles=self.error_tiles[start_tile:stop_tile],
+            tiles=self.tiles.slice_tiles(start_tile, stop_tile),
             labels=self.labels[start:stop],
             weights=self.weights[start:stop],
             offsets=self.offsets[start:stop],
@@ -107,14 +106,9 @@ class RowBlock:
 
     def take_rows(self, rows: np.ndarray, weights: np.ndarray) -> "RowBlock":
         """Return a copy of the training rows at `rows`, with new `weights`, as one tile that kernels cannot read."""
-        tile_indices, positions = np.divmod(rows, self.tiles.shape[2])
         return replace(
-            self,
+            copy_cells([self], [rows], max(len(rows), 1)),
             row_count=len(rows),
-            tiles=self.tiles[tile_indices, :, positions].T.take(self.positions, 0)[None],
-            error_tiles=self.error_tiles[tile_indices, :, positions].T.take(self.error_positions, 0)[None],
-            positions=np.arange(len(self.positions)),
-            error_positions=np.arange(len(self.error_positions)),
             labels=self.labels[rows],
             weights=weights,
             offsets=self.offsets[rows],
@@ -125,18 +119,25 @@ class RowBlock:
     def select_columns(self, columns: np.ndarray) -> "RowBlock":
         """Return a view that has only the distinct `columns`, in their order."""
         error_positions = self.expand_error_positions()[columns]
+        error_columns = np.flatnonzero(error_positions >= 0)
+        block = replace(self, shifts=self.shifts[columns], units=self.units[columns])
+        return block.replace_tiles(self.tiles, self.positions[columns], error_columns, error_positions[error_columns])
+
+    def replace_tiles(
+        self, tiles: Tiles, positions: np.ndarray, error_columns: np.ndarray, error_positions: np.ndarray
+    ) -> "RowBlock":
         return replace(
             self,
-            positions=self.positions[columns],
-            error_columns=np.flatnonzero(error_positions >= 0),
-            error_positions=error_positions[error_positions >= 0],
-            shifts=self.shifts[columns],
-            units=self.units[columns],
+            tiles=tiles,
+            positions=positions,
+            error_columns=error_columns,
+            error_positions=error_positions,
+            groups=group_columns(positions, error_columns, error_positions),
         )
 
     def replace_roles(self, roles: RowRoles) -> "RowBlock":
         """Return a view with other labels, weights and offsets. It keeps those arrays that are equal."""
-        padded_count, held_out_rows = self.tiles.shape[0] * self.tiles.shape[2], np.flatnonzero(roles.is_held_out)
+        padded_count, held_out_rows = self.tiles.row_count, np.flatnonzero(roles.is_held_out)
         weights, offsets = (pad_rows(values, padded_count, np.float64) for values in (roles.weights, roles.offsets))
         weights[held_out_rows] = 0
         return replace(
@@ -150,41 +151,39 @@ class RowBlock:
         )
 
     def expand_error_positions(self) -> np.ndarray:
-        """Return each column's position in `error_tiles`, or -1."""
+        """Return each column's position of rounding errors, or -1."""
         positions = np.full(len(self.positions), -1)
         positions[self.error_columns] = self.error_positions
         return positions
 
     def get_cells(self, rows: np.ndarray) -> np.ndarray:
         """Return the stored cells of `rows`, by row and column."""
-        tile_indices, row_indices = np.divmod(rows, self.tiles.shape[2])
-        return np.asarray(self.tiles[tile_indices, :, row_indices].take(self.positions, 1))
+        return self.tiles.read_rows(self.positions, rows).T
 
     def get_column(self, column: int) -> np.ndarray:
         """Return the stored cells of the padded rows."""
-        return self.tiles[:, self.positions[column]].ravel()
+        return self.tiles.read_column(self.positions[column])
 
-    def spread_coefficients(self, coefficients: np.ndarray, output: np.ndarray) -> None:
-        """Write the coefficient of each used column of `tiles`, and then of `error_tiles`, to the zeros `output`."""
-        output[self.positions] = stored = coefficients * self.units
-        output[self.tiles.shape[1] + self.error_positions] = stored[self.error_columns]
+    def spread_coefficients(self, points: np.ndarray) -> np.ndarray:
+        """Return each row of `points` as a coefficient for each entry of `groups.positions`, and a final 0."""
+        coefficients = np.zeros_like(points, np.float64)
+        coefficients[:, :-1] = points[:, :-1] * self.units
+        return coefficients.take(self.groups.columns, 1)
 
     def collect_products(self, sums: np.ndarray) -> np.ndarray:
         """Return each column's raw total of `sums`, which are laid out as by `spread_coefficients`."""
-        products = sums[self.positions]
-        products[self.error_columns] += sums[self.tiles.shape[1] + self.error_positions]
-        return np.asarray(products * self.units)
+        return np.asarray(np.bincount(self.groups.columns, sums[: len(self.groups.columns)])[:-1] * self.units)
 
     def gather_panel(
         self, rows: np.ndarray, factors: np.ndarray, basis_map: tuple[np.ndarray, np.ndarray], has_errors: bool = True
     ) -> np.ndarray:
         """Return the increasing `rows` in a basis, with a final 1, times `factors`, as a float64 matrix's columns."""
-        panel = np.empty((len(self.positions) + 1, len(factors)))
-        call_kernel("gather_rows", self.tiles, self.positions, rows, factors, *basis_map, panel)
+        tiles, panel = self.tiles.descriptor, np.empty((len(self.positions) + 1, len(factors)))
+        call_kernel("gather_rows", tiles, self.positions, rows, factors, *basis_map, panel)
         panel[-1] = factors
         if has_errors and len(columns := self.error_columns):
             errors, error_map = np.empty((len(columns), len(rows))), (basis_map[0][columns], np.zeros(len(columns)))
-            call_kernel("gather_rows", self.error_tiles, self.error_positions, rows, factors, *error_map, errors)
+            call_kernel("gather_rows", tiles, self.error_positions, rows, factors, *error_map, errors)
             panel[columns] += errors
         return panel
 
@@ -192,9 +191,8 @@ class RowBlock:
         """Take a pass over the tiles."""
         statistics = np.zeros((len(self.positions), len(Statistic)))
         statistics[:, [Statistic.MINIMUM, Statistic.MAXIMUM]] = np.inf, -np.inf
-        tiles = self.tiles, self.positions, self.error_tiles, self.expand_error_positions()
-        no_errors = np.zeros(self.tiles.shape[2], np.float32)
-        call_kernel("summarize_columns", *tiles, no_errors, self.weights, self.weights * self.labels, statistics)
+        tiles = self.tiles.descriptor, self.positions, self.expand_error_positions()
+        call_kernel("summarize_columns", *tiles, self.weights, self.weights * self.labels, statistics)
         statistics *= self.units[:, None]
         statistics[:, Statistic.SQUARE_TOTAL] *= self.units
         statistics[:, [Statistic.SHIFT, Statistic.MINIMUM, Statistic.MAXIMUM]] += self.shifts[:, None]
@@ -205,7 +203,7 @@ class RowBlock:
         values = self.get_column(column).astype(np.float64)
         resolutions = np.zeros_like(values)
         for position in self.error_positions[self.error_columns == column]:
-            errors = self.error_tiles[:, position].ravel()
+            errors = self.tiles.read_column(position)
             values += errors
             resolutions += np.spacing(np.abs(errors)) * (errors != 0)
         return self.shifts[column] + self.units[column] * values, self.units[column] * resolutions
@@ -215,83 +213,104 @@ class RowBlock:
         return self.units / scales, (self.shifts - centers) / scales
 
 
+def copy_cells(blocks: Sequence[RowBlock], rows: Sequence[np.ndarray], tile_row_count: int) -> RowBlock:
+    """Return `blocks[0]` with new tiles that have the `rows` of each of `blocks`. The caller replaces the row arrays.
+
+    `blocks` are slices of one block.
+    """
+    first = blocks[0]
+    positions = np.append(first.positions, first.error_positions)
+    tiles, positions = copy_rows([block.tiles for block in blocks], positions, rows, tile_row_count)
+    column_count = len(first.positions)
+    return first.replace_tiles(tiles, positions[:column_count], first.error_columns, positions[column_count:])
+
+
 class RowBlockBuilder:
     """Fills a non-empty block with a few columns at a time. Different threads may store different columns."""
 
     def __init__(self, first_row: int, feature_count: int, roles: RowRoles, memory: TileMemory) -> None:
-        labels, empty = roles.labels, np.zeros(0, np.int64)
-        tiles = memory.allocate_tiles(_choose_tile_shape(len(labels), feature_count))
+        row_count, empty = len(roles.labels), np.zeros(0, np.int64)
+        self._memory, self._panels = memory, plan_panels(row_count, feature_count)
+        max_slot_count = 2 * feature_count
+        self._mapping = memory.open_mapping(self._panels.count_bytes(max_slot_count))
         self._block = RowBlock(
             first_row=first_row,
-            row_count=len(labels),
-            tiles=tiles,
-            error_tiles=tiles[:, :0],
+            row_count=row_count,
+            tiles=self._panels.create_tiles(np.zeros(0, np.uint8)),
+            positions=empty,
             error_columns=empty,
-            positions=np.arange(feature_count),
             error_positions=empty,
-            shifts=np.zeros(feature_count),
-            units=np.ones(feature_count),
+            groups=ColumnGroups(empty, empty),
+            shifts=empty,
+            units=empty,
             labels=empty,
             weights=empty,
             offsets=empty,
             held_out_rows=empty,
             held_out_weights=empty,
         ).replace_roles(roles)
-        training_rows = np.flatnonzero(self._block.weights)
-        self._sample_rows = training_rows[:: len(training_rows) // _SHIFT_SAMPLE_SIZE + 1].copy()
-        self._click_rows = np.flatnonzero(labels)
         weights = self._block.weights
+        training_rows = np.flatnonzero(weights)
+        self._sample_rows = training_rows[:: len(training_rows) // _SHIFT_SAMPLE_SIZE + 1].copy()
+        self._click_rows = np.flatnonzero(roles.labels)
         self._click_weights = weights[self._click_rows] * self._block.labels[self._click_rows]
-        self._column_weights = weights[:1] if weights[: len(labels)].min() == weights.max() > 0 else weights
-        self._memory = memory
-        self._errors: dict[int, np.ndarray] = {}
         self._statistics = np.zeros((feature_count, len(Statistic)))
+        self._positions = np.full((feature_count, 2), -1)
+        fields = {
+            TileField.ADDRESS: self._mapping.address,
+            TileField.TILE_COUNT: self._panels.tile_count,
+            TileField.TILE_ROW_COUNT: self._panels.tile_row_count,
+            TileField.STRIDE: self._panels.stride,
+            BuilderField.PANEL_BYTES: self._panels.panel_byte_count,
+            BuilderField.FIRST_ROW: first_row,
+            BuilderField.ROW_COUNT: row_count,
+            BuilderField.WEIGHTS_ADDRESS: weights.ctypes.data,
+            BuilderField.HAS_EQUAL_WEIGHTS: weights[:row_count].min() == weights.max() > 0,
+            BuilderField.SAMPLE_COUNT: len(self._sample_rows),
+            BuilderField.SAMPLE_ROWS_ADDRESS: self._sample_rows.ctypes.data,
+            BuilderField.CLICK_COUNT: len(self._click_rows),
+            BuilderField.CLICK_ROWS_ADDRESS: self._click_rows.ctypes.data,
+            BuilderField.CLICK_WEIGHTS_ADDRESS: self._click_weights.ctypes.data,
+            BuilderField.STATISTICS_ADDRESS: self._statistics.ctypes.data,
+            BuilderField.POSITIONS_ADDRESS: self._positions.ctypes.data,
+            BuilderField.MAX_SLOT_COUNT: max_slot_count,
+        }
+        self.descriptor = np.zeros(len(TileField) + len(BuilderField), np.int64)
+        """The argument of the kernel function `store_column`. It is valid as long as the builder is referenced."""
+        self.descriptor[list(fields)] = list(fields.values())
 
     def store_columns(self, columns: Sequence[int], arrays: Sequence[np.ndarray]) -> None:
-        """Store contiguous float32 or float64 `arrays`; raise `InvalidValueError` if a value is out of range."""
-        block, sources = self._block, []
+        """Store contiguous `arrays` of any `ValueType`; raise `InvalidValueError` if a value is out of range."""
+        row_count, sources = self._block.row_count, []
         for column, values in zip(columns, arrays, strict=True):
-            if values.shape != (block.row_count,) or values.dtype.char not in "fd" or not values.flags.c_contiguous:
-                raise ValueError(f"column {column} has shape {values.shape}, expected {block.row_count} floats")
-            sources.append((values.ctypes.data, values.itemsize, column))
-        if self.store_addresses(np.array(sources)):
+            if values.shape != (row_count,) or values.dtype not in _VALUE_TYPES or not values.flags.c_contiguous:
+                raise ValueError(
+                    f"column {column} has shape {values.shape} and type {values.dtype}, expected {row_count} "
+                    "contiguous numbers"
+                )
+            sources.append((values.ctypes.data, _VALUE_TYPES[values.dtype], column))
+        if self.store_addresses(np.array(sources, np.int64).reshape(-1, 3)):
             raise InvalidValueError(f"a value in columns {columns} is not finite or exceeds {MAX_MAGNITUDE}")
 
     def store_addresses(self, sources: np.ndarray) -> list[int]:
-        """Each row of `sources` has the address of a column's floats, their item size, and the column.
+        """Each row of `sources` has the address of a column's values, their `ValueType`, and the column.
 
-        Return the columns that have a value out of range. They must be stored again.
+        Return the columns that were not stored.
         """
-        block, columns = self._block, sources[:, 2]
-        errors = _allocate_errors(len(sources), len(block.weights))
-        bounds, scratch = np.array([block.first_row, block.row_count]), np.empty(_MAX_TILE_ROW_COUNT)
-        rows = self._sample_rows, self._click_rows, self._click_weights, self._column_weights
-        for item_size in set(sources[:, 1].tolist()):
-            outputs = block.tiles, errors, self._statistics
-            call_kernel("store_columns", sources, bounds, *rows, scratch, *outputs, np.empty(0, f"f{item_size}"))
-        statistics = self._statistics[columns]
-        is_valid = statistics[:, Statistic.MAGNITUDE] <= MAX_MAGNITUDE
-        if len(inexact := np.flatnonzero(statistics[:, Statistic.ERROR_COUNT] * is_valid)):
-            if len(inexact) < len(errors):
-                errors = errors.take(inexact, 0, _allocate_errors(len(inexact), len(block.weights)), "clip")
-            errors[:, block.row_count :] = 0
-            self._errors.update(zip(columns[inexact].tolist(), errors, strict=True))
-        return list(map(int, columns[~is_valid]))
+        is_stored = np.zeros(len(sources), np.uint8)
+        call_kernel("store_columns", self.descriptor, sources, is_stored)
+        return list(map(int, sources[is_stored == 0, 2]))
 
     def finish_block(self) -> RowBlock:
-        """Zero the padding and return the complete block. Call it once, after every column is stored."""
-        columns = sorted(self._errors)
-        tile_count, _, tile_row_count = self._block.tiles.shape
-        self._block.tiles[:, len(self._block.shifts) :] = 0
-        column_count = round_up(len(columns), COLUMN_GROUP_SIZE)
-        shape = tile_count, column_count, tile_row_count
-        error_tiles = self._memory.allocate_tiles(shape) if columns else np.empty(shape, np.float32)
-        error_tiles[:, len(columns) :] = 0
-        for index, column in enumerate(columns):
-            error_tiles[:, index] = self._errors.pop(column).reshape(tile_count, tile_row_count)
+        """Return the complete block. Call it once, after every column is stored."""
+        positions, error_positions = self._positions.T.copy()
+        assert (positions >= 0).all(), f"columns {np.flatnonzero(positions < 0)} were not stored"
+        byte_count = self._panels.count_bytes(int(self.descriptor[BuilderField.SLOT_COUNT]))
+        tiles = self._panels.create_tiles(self._memory.close_mapping(self._mapping, byte_count))
         shifts, units = self._statistics.T[[Statistic.SHIFT, Statistic.UNIT]]
-        block = replace(self._block, error_columns=np.array(columns, np.int64), error_positions=np.arange(len(columns)))
-        return replace(block, error_tiles=error_tiles, shifts=shifts, units=units)
+        error_columns = np.flatnonzero(error_positions >= 0)
+        block = replace(self._block, shifts=shifts, units=units)
+        return block.replace_tiles(tiles, positions, error_columns, error_positions[error_columns])
 
     def list_private_columns(self) -> list[int]:
         """Return the columns whose stored cells may be wrong for a model with other weights."""
@@ -328,32 +347,9 @@ def hash_values(values: np.ndarray, first_row: int) -> np.uint64:
 
     The hashes of consecutive ranges add up to that of their union, so it does not depend on the division into blocks.
     """
-    statistics = np.zeros(len(Statistic))
-    call_kernel("summarize_values", np.ascontiguousarray(values, np.float64), first_row, statistics)
-    return np.uint64(statistics.view(np.uint64)[Statistic.HASH_BITS])
-
-
-def _choose_tile_shape(row_count: int, feature_count: int) -> tuple[int, int, int]:
-    """Return the shape of tiles of which two fit the L2 cache."""
-    column_count = round_up(max(feature_count, 1), COLUMN_GROUP_SIZE)
-    tile_row_count = min(
-        round_up(_TILE_BYTES // (4 * column_count), ROW_GROUP_SIZE),
-        round_up(row_count, ROW_GROUP_SIZE),
-        _MAX_TILE_ROW_COUNT,
-    )
-    return math.ceil(row_count / tile_row_count), column_count, tile_row_count
-
-
-def allocate_aligned(shape: tuple[int, ...], dtype: type) -> np.ndarray:
-    """Return zeros that start at a cache line boundary."""
-    byte_count = np.dtype(dtype).itemsize * math.prod(shape)
-    memory = np.zeros(byte_count + CACHE_LINE_BYTES, np.uint8)
-    start = -memory.ctypes.data % CACHE_LINE_BYTES
-    return memory[start : start + byte_count].view(dtype).reshape(shape)
-
-
-def _allocate_errors(column_count: int, row_count: int) -> np.ndarray:
-    return allocate_buffer(4 * column_count * row_count).view(np.float32).reshape(column_count, row_count)
+    content_hash = np.zeros(1, np.uint64)
+    call_kernel("hash_values", np.ascontiguousarray(values, np.float64), first_row, content_hash)
+    return np.uint64(content_hash[0])
 
 
 def pad_rows(values: np.ndarray, padded_count: int, dtype: type) -> np.ndarray:
@@ -377,7 +373,3 @@ def _has_impression_counts(labels: np.ndarray, weights: np.ndarray) -> bool:
 def pad_labels(labels: np.ndarray, padded_count: int) -> np.ndarray:
     has_rates = labels.dtype.kind == "f" and bool(((labels > 0) & (labels < 1)).any())
     return pad_rows(labels, padded_count, np.float64 if has_rates else np.uint8)
-
-
-def round_up(value: int, multiple: int) -> int:
-    return math.ceil(value / multiple) * multiple

@@ -13,13 +13,13 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from detnewton.numerics.ids.block import IdBlock
-from detnewton.numerics.layout import COLUMN_GROUP_SIZE
 from detnewton.numerics.moments import ColumnMoments, combine_moments
 from detnewton.numerics.native import call_kernel, load_kernels
-from detnewton.numerics.row_block import RowBlock, RowBlockBuilder, RowRoles, allocate_aligned
+from detnewton.numerics.row_block import RowBlock, RowBlockBuilder, RowRoles
 from detnewton.numerics.stored_columns import StoredColumns
 from detnewton.numerics.summation import compute_exact_dot
 from detnewton.numerics.tile_memory import TileMemory, round_to_pages
+from detnewton.numerics.tiles import allocate_aligned
 
 _SLICE_ROW_COUNT = 32_768
 _MAX_NARROW_FEATURE_COUNT = 128
@@ -99,7 +99,7 @@ class SplitRows:
         self.has_impression_counts = any(block.has_impression_counts for block in blocks)
         slice_row_count = _SLICE_ROW_COUNT * (2 if feature_count <= _MAX_NARROW_FEATURE_COUNT else 1)
         self.slices = [RowSlice(part) for block in blocks for part in block.split_rows(slice_row_count)]
-        tile_bytes = sum(round_to_pages(tiles.nbytes) for b in blocks for tiles in (b.tiles, b.error_tiles))
+        tile_bytes = sum(round_to_pages(block.tiles.byte_count) for block in blocks)
         shared = (stored.block.weights, stored.block.offsets) if stored and stored.block is not blocks[0] else ()
         arrays = (array for block in blocks for array in (block.labels, block.weights, block.offsets))
         row_bytes = sum(array.nbytes for array in arrays if id(array) not in map(id, shared))
@@ -166,20 +166,16 @@ class SplitRows:
 
 
 def _evaluate_block(block: RowBlock, points: list[np.ndarray]) -> list[SliceSums]:
-    _, column_count, tile_row_count = block.tiles.shape
     shifted_columns = np.append(np.flatnonzero(block.shifts), len(block.units))
     shifts = np.append(block.shifts, 1.0)[shifted_columns]
-    stored_points = np.zeros((len(points), column_count + block.error_tiles.shape[1] + 1))
+    stored_points = block.spread_coefficients(np.array(points))
     for stored, point in zip(stored_points, points, strict=True):
-        block.spread_coefficients(point[:-1], stored)
         # The intercept may cancel a large shift, and the model must be evaluated as it is written.
         stored[-1] = compute_exact_dot(point[shifted_columns], shifts)
     sums = np.zeros((len(points), stored_points.shape[1] + 1))
     margins = np.empty((len(points), len(block.weights)), np.float32)
-    scratch = allocate_aligned((2, tile_row_count), np.float64)
-    is_used = np.zeros(stored_points.shape[1] // COLUMN_GROUP_SIZE, bool)
-    is_used[np.append(block.positions, column_count + block.error_positions) // COLUMN_GROUP_SIZE] = True
-    rows = block.tiles, block.error_tiles, is_used, block.labels, block.weights, block.offsets
+    scratch = allocate_aligned((2, block.tiles.tile_row_count), np.float64)
+    rows = block.tiles.descriptor, block.groups.positions, block.labels, block.weights, block.offsets
     call_kernel("accumulate_gradients", *rows, stored_points, scratch, sums, margins)
     return [
         SliceSums(row[-1], row[-2], block.collect_products(row), row_margins.copy() if len(points) > 1 else row_margins)

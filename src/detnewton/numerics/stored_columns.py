@@ -29,7 +29,7 @@ class StoredColumns:
 
     @cached_property
     def byte_count(self) -> int:
-        return round_to_pages(self.block.tiles.nbytes) + round_to_pages(self.block.error_tiles.nbytes)
+        return round_to_pages(self.block.tiles.byte_count)
 
 
 def is_precise_view(block: RowBlock, moments: ColumnMoments) -> bool:
@@ -40,9 +40,10 @@ def is_precise_view(block: RowBlock, moments: ColumnMoments) -> bool:
     """
     if not len(rows := np.flatnonzero(block.weights)):
         return True
-    sample = block.take_rows(rows[:: len(rows) // _SAMPLE_SIZE + 1], rows[:0])
-    cells, errors = sample.tiles[0].astype(np.float64), np.zeros(sample.tiles.shape[1:])
-    errors[block.error_columns] = sample.error_tiles[0]
+    rows = rows[:: len(rows) // _SAMPLE_SIZE + 1]
+    cells = block.tiles.read_rows(block.positions, rows).astype(np.float64)
+    errors = np.zeros_like(cells)
+    errors[block.error_columns] = block.tiles.read_rows(block.error_positions, rows)
     minima, maxima, origins = (
         (values - block.shifts) / block.units
         for values in (moments.minima, moments.maxima, np.clip(0.0, moments.minima, moments.maxima))

@@ -36,6 +36,29 @@ def round_to_pages(byte_count: int) -> int:
     return byte_count + -byte_count % choose_page_size(byte_count)
 
 
+class OpenMapping:
+    """Address space that is being filled from its start. Only the touched part takes memory."""
+
+    def __init__(self, mapping: mmap.mmap, max_byte_count: int, return_mapping: Callable[[mmap.mmap], None]) -> None:
+        """`return_mapping` receives `mapping`, at its present size, if this object is dropped before it is detached."""
+        self._mapping, self.max_byte_count = mapping, max_byte_count
+        self.expected_byte_count = expected_byte_count = len(mapping)
+
+        def abandon_mapping() -> None:
+            mapping.resize(expected_byte_count)
+            return_mapping(mapping)
+
+        mapping.resize(max_byte_count)
+        self.address: int = np.frombuffer(mapping, np.uint8).ctypes.data
+        self._finalizer = weakref.finalize(self, abandon_mapping)
+        self._finalizer.atexit = False
+
+    def detach_mapping(self, byte_count: int) -> mmap.mmap:
+        self._finalizer.detach()
+        self._mapping.resize(byte_count)
+        return self._mapping
+
+
 class TileMemory:
     """Creates one memory mapping for each array, and takes it back when the array is no longer referenced.
 
@@ -50,26 +73,44 @@ class TileMemory:
         """Appended to by finalizers, which must not take the lock."""
         self._spare: deque[mmap.mmap] = deque()
         self._spare_byte_count = 0
+        self._filled_share = 0.5
+        """Of its maximum size, for the last mapping that was closed."""
 
-    def allocate_tiles(self, shape: tuple[int, int, int]) -> np.ndarray:
-        """Return a page-aligned float32 array with undefined content."""
-        cell_count = math.prod(shape)
-        byte_count = round_to_pages(4 * cell_count)
+    def allocate_bytes(self, byte_count: int) -> np.ndarray:
+        """Return page-aligned bytes with undefined content."""
+        return self._export_mapping(self._take_mapping(round_to_pages(byte_count)), byte_count)
+
+    def open_mapping(self, max_byte_count: int) -> "OpenMapping":
+        """Return room for an array whose size is known only once it is filled."""
+        mapping = self._take_mapping(round_to_pages(math.ceil(self._filled_share * max_byte_count)))
+        return OpenMapping(mapping, round_to_pages(max_byte_count), self._returned.append)
+
+    def close_mapping(self, opened: "OpenMapping", byte_count: int) -> np.ndarray:
+        """Return the first `byte_count` bytes of `opened`, and release the rest."""
+        size = round_to_pages(byte_count)
+        with self.lock:
+            self._filled_share = byte_count / opened.max_byte_count
+            self._release_bytes(size - opened.expected_byte_count)
+        return self._export_mapping(opened.detach_mapping(size), byte_count)
+
+    def _take_mapping(self, byte_count: int) -> mmap.mmap:
         with self.lock:
             self._collect_mappings()
             while self._spare_byte_count < _CHOICE_FACTOR * byte_count and self._free_tiles():
                 self._collect_mappings()
-            if self._spare:
-                mapping = min(self._spare, key=lambda mapping: abs(len(mapping) - byte_count))
-                self._spare.remove(mapping)
-                self._spare_byte_count -= len(mapping)
-                self._release_bytes(byte_count - len(mapping))
-                mapping.resize(byte_count)
-            else:
-                mapping = create_mapping(byte_count)
-        cells = np.frombuffer(mapping, np.float32, cell_count)
-        weakref.finalize(cells.base, self._returned.append, mapping)
-        return cells.reshape(shape)
+            if not self._spare:
+                return create_mapping(byte_count)
+            mapping = min(self._spare, key=lambda mapping: abs(len(mapping) - byte_count))
+            self._spare.remove(mapping)
+            self._spare_byte_count -= len(mapping)
+            self._release_bytes(byte_count - len(mapping))
+            mapping.resize(byte_count)
+            return mapping
+
+    def _export_mapping(self, mapping: mmap.mmap, byte_count: int) -> np.ndarray:
+        array = np.frombuffer(mapping, np.uint8, byte_count)
+        weakref.finalize(array.base, self._returned.append, mapping)
+        return array
 
     def grow_spare_bytes(self, max_byte_count: int) -> bool:
         """Fault in one more mapping. Return False instead if the spare pages would exceed `max_byte_count`."""

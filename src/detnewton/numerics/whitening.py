@@ -34,7 +34,7 @@ class Whitening(NamedTuple):
     def sum_outer_products(self, block: RowBlock, factors: np.ndarray) -> np.ndarray:
         """Return the sum of each padded row's outer product times its factor."""
         unit, total = float(factors.max()) or 1.0, np.zeros_like(self.matrix)
-        roots = np.sqrt(factors / unit).reshape(len(block.tiles), 1, -1)
+        roots = np.sqrt(factors / unit).reshape(block.tiles.tile_count, 1, -1)
         roots[roots < 1e-15] = 0  # Their products would be subnormal in float32.
         for group, tiles in self._whiten_tiles(block):
             tiles *= roots[group].astype(tiles.dtype)
@@ -45,20 +45,19 @@ class Whitening(NamedTuple):
 
     def _whiten_tiles(self, block: RowBlock) -> Iterator[tuple[slice, np.ndarray]]:
         """Yield runs of tiles. Each overwrites the last."""
-        tile_count, column_count, tile_row_count = block.tiles.shape
+        tile_count, tile_row_count = block.tiles.tile_count, block.tiles.tile_row_count
         dtype = np.float64 if self.is_precise else np.float32
         matrix = (self.matrix[:, :-1] * block.units).astype(dtype)
         addends = (self.matrix @ np.append(block.shifts - self.origins, 1.0)).astype(dtype)[:, None]
         panels = [slice(start, start + _PANEL_SIZE) for start in range(0, len(matrix), _PANEL_SIZE)]
         widths = [np.flatnonzero(matrix[panel].any(axis=0)).max(initial=-1) + 1 for panel in panels]
-        step = min(_GROUP_CELL_COUNT // (column_count * tile_row_count) + 1, tile_count)
+        step = min(_GROUP_CELL_COUNT // (len(matrix) * tile_row_count) + 1, tile_count)
         buffer: np.ndarray = np.empty((step, len(matrix), tile_row_count), dtype)
-        is_prefix = np.array_equal(block.positions, np.arange(len(block.positions)))
         for group in (slice(start, start + step) for start in range(0, tile_count, step)):
-            tiles: np.ndarray = block.tiles[group] if is_prefix else block.tiles[group].take(block.positions, 1)
-            tiles = tiles.astype(dtype, copy=False)
+            stored = block.tiles.slice_tiles(group.start, group.stop)
+            tiles: np.ndarray = stored.read_columns(block.positions).astype(dtype, copy=False)
             if self.is_precise:
-                tiles[:, block.error_columns] += block.error_tiles[group].take(block.error_positions, 1)
+                tiles[:, block.error_columns] += stored.read_columns(block.error_positions)
             whitened = buffer[: len(tiles)]
             for panel, width in zip(panels, widths, strict=True):
                 np.matmul(matrix[panel, :width], tiles[:, :width], out=whitened[:, panel])

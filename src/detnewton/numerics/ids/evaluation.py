@@ -20,13 +20,13 @@ class EvaluatedSlice(RowSlice):
         self.residuals, self.curvatures = block.offsets.copy(), np.empty(len(block.offsets))
         """Both are weighted by sample weight."""
         add_id_margins(part.id_blocks, slot_coefficients, self.residuals)
-        stored = np.zeros(block.tiles.shape[1] + block.error_tiles.shape[1] + 1)
-        block.spread_coefficients(point[:-1], stored)
-        stored[-1] = compute_exact_dot(point, np.append(block.shifts, 1.0))
-        sums, margins = np.zeros(len(stored) + 1), np.empty(len(block.offsets), np.float32)
-        rows = block.tiles, block.error_tiles, block.labels, block.weights
-        call_kernel("evaluate_rows", *rows, stored, self.residuals, self.curvatures, margins, sums)
-        self.sums = SliceSums(sums[-1], sums[-2], block.collect_products(sums), margins)
+        stored = block.spread_coefficients(point[None])
+        stored[0, -1] = compute_exact_dot(point, np.append(block.shifts, 1.0))
+        sums, margins = np.zeros((1, stored.shape[1] + 1)), np.empty(len(block.offsets), np.float32)
+        rows = block.tiles.descriptor, block.groups.positions, block.labels, block.weights
+        residuals = self.residuals.reshape(block.tiles.tile_count, -1)
+        call_kernel("evaluate_rows", *rows, stored, residuals, self.curvatures, margins, sums)
+        self.sums = SliceSums(sums[0, -1], sums[0, -2], block.collect_products(sums[0]), margins)
         self.current: tuple[np.ndarray | None, SliceSums] = None, self.sums
         """The dense point of the model in service, and that model's sums."""
         self.current_terms: np.ndarray | float = 0.0

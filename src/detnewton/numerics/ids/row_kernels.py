@@ -6,9 +6,11 @@ import numba
 import numpy as np
 
 from detnewton.numerics.ids.vector_kernels import add_vote
-from detnewton.numerics.jit.intrinsics import cast_address, prefetch_line
-from detnewton.numerics.jit.kernels import compile_kernel, evaluate_row
-from detnewton.numerics.layout import COLUMN_GROUP_SIZE, MAX_MARGIN
+from detnewton.numerics.jit.intrinsics import allocate_stack, cast_address, prefetch_line
+from detnewton.numerics.jit.kernels import compile_kernel, evaluate_row, unpack_tiles
+from detnewton.numerics.jit.matrix_intrinsics import add_group_margins, add_group_products
+from detnewton.numerics.jit.tile_intrinsics import RUN_BUFFER_BYTES, read_run
+from detnewton.numerics.layout import MAX_MARGIN
 
 _PREFETCH_DISTANCE = 96
 _MIN_RESIDUAL = 1e-20
@@ -18,7 +20,7 @@ _MIN_RESIDUAL = 1e-20
 @compile_kernel()
 def evaluate_rows(
     tiles: np.ndarray,
-    error_tiles: np.ndarray,
+    groups: np.ndarray,
     labels: np.ndarray,
     weights: np.ndarray,
     point: np.ndarray,
@@ -29,33 +31,18 @@ def evaluate_rows(
 ) -> None:
     """Like `accumulate_gradients` for one point, but also output each row's weighted residual and curvature.
 
-    On entry, `residuals` has each row's offset plus its id terms.
+    `point` and `sums` have one row. `residuals` has one for each tile. On entry, it has the offsets plus the id terms.
     """
-    tile_count, column_count, row_count = tiles.shape
+    address, tile_count, row_count, stride = unpack_tiles(tiles)
     for t in range(tile_count):
-        rows = slice(t * row_count, (t + 1) * row_count)
-        for part in range(2):
-            _add_margins(error_tiles[t] if part else tiles[t], point[part * column_count :], residuals[rows])
-        _evaluate_losses(point[-1], labels[rows], weights[rows], residuals[rows], curvatures[rows], margins[rows], sums)
-        for part in range(2):
-            _add_products(error_tiles[t] if part else tiles[t], residuals[rows], sums[part * column_count :])
-
-
-@compile_kernel()
-def _add_margins(tile: np.ndarray, point: np.ndarray, margins: np.ndarray) -> None:
-    for j in range(0, len(tile), COLUMN_GROUP_SIZE):
-        a0, a1, a2, a3 = point[j], point[j + 1], point[j + 2], point[j + 3]
-        for i in range(len(margins)):
-            margins[i] += a0 * tile[j, i] + a1 * tile[j + 1, i] + a2 * tile[j + 2, i] + a3 * tile[j + 3, i]
-
-
-@compile_kernel(reorders_sums=True)
-def _add_products(tile: np.ndarray, residuals: np.ndarray, sums: np.ndarray) -> None:
-    for j in range(len(tile)):
-        total = 0.0
-        for i in range(len(residuals)):
-            total += residuals[i] * tile[j, i]
-        sums[j] += total
+        tile, rows = address + t * stride, slice(t * row_count, (t + 1) * row_count)
+        for group in range(len(groups)):
+            add_group_margins(tile, stride, groups, group, point, residuals[t:], 1)
+        _evaluate_losses(
+            point[0, -1], labels[rows], weights[rows], residuals[t], curvatures[rows], margins[rows], sums[0]
+        )
+        for group in range(len(groups)):
+            add_group_products(tile, stride, groups, group, sums, residuals[t:], 1)
 
 
 @compile_kernel(reorders_sums=True)
@@ -87,10 +74,12 @@ def add_squared_norms(
     tiles: np.ndarray, positions: np.ndarray, multipliers: np.ndarray, addends: np.ndarray, norms: np.ndarray
 ) -> None:
     """Add the square of each `multipliers[j] * cell + addends[j]` to its row's entry."""
-    for t in range(len(tiles)):
+    address, tile_count, row_count, stride = unpack_tiles(tiles)
+    buffer = allocate_stack(RUN_BUFFER_BYTES)
+    for t in range(tile_count):
         for j in range(len(multipliers)):
-            cells = tiles[t, positions[j]]
-            sums, multiplier, addend = norms[t * tiles.shape[2] :], multipliers[j], addends[j]
+            cells = read_run(address + t * stride, positions[j], row_count, buffer)
+            sums, multiplier, addend = norms[t * row_count :], multipliers[j], addends[j]
             for i in range(len(cells)):
                 value = multiplier * cells[i] + addend
                 sums[i] += value * value
@@ -101,10 +90,12 @@ def measure_extremes(
     tiles: np.ndarray, positions: np.ndarray, centers: np.ndarray, curvatures: np.ndarray, extremes: np.ndarray
 ) -> None:
     """Set `extremes` to the bits of each column's largest float32 deviation in a row of positive curvature."""
-    for t in range(len(tiles)):
+    address, tile_count, row_count, stride = unpack_tiles(tiles)
+    buffer = allocate_stack(RUN_BUFFER_BYTES)
+    for t in range(tile_count):
         for j in range(len(centers)):
-            cells = tiles[t, positions[j]]
-            weights, center, largest = curvatures[t * tiles.shape[2] :], centers[j], extremes[j]
+            cells = read_run(address + t * stride, positions[j], row_count, buffer)
+            weights, center, largest = curvatures[t * row_count :], centers[j], extremes[j]
             for i in range(len(cells)):
                 bits = np.float32(abs(cells[i] - center)).view(np.int32)
                 largest = max(largest, bits if weights[i] > 0 else np.int32(0))

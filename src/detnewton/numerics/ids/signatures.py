@@ -12,10 +12,10 @@ INTERLEAVED_SUM_COUNT = 4
 
 ID_KERNELS = {
     "numerics.ids.row_kernels": {
-        "evaluate_rows": "f3 f3 B1 d1 d1 d1 d1 f1 d1",
-        "add_squared_norms": "f3 l1 d1 d1 d1",
+        "evaluate_rows": "l1 l2 B1 d1 d2 d2 d1 f1 d2",
+        "add_squared_norms": "l1 l1 d1 d1 d1",
         "select_rows": "d1 d0 d1 d1 l1 l1",
-        "measure_extremes": "f3 l1 f1 d1 i1",
+        "measure_extremes": "l1 l1 f1 d1 i1",
         "add_id_margins": "l2",
         "add_id_products": "l2 ?0 d1",
         "count_votes": "l2 i1 i1 d1",

@@ -17,24 +17,26 @@ from numba import types
 from numba.extending import intrinsic
 
 from detnewton.numerics.ids.signatures import ID_KERNELS
-from detnewton.numerics.jit import hessian_kernel, kernels, row_kernels, sketch_kernel, store_kernel
+from detnewton.numerics.jit import hessian_kernel, kernels, row_kernels, sketch_kernel, store_kernel, tile_kernels
 from detnewton.numerics.jit.compilation import create_target_machine
 from detnewton.numerics.jit.libraries import LIBRARIES
 from detnewton.numerics.layout import MAX_AXIS_COUNT
 from detnewton.readers.parquet.kernels import pages, thrift
 
 _KERNELS: dict[str, tuple[Any, tuple[int, ...]]] = {
-    "store_columns": (store_kernel.store_columns, (2, 1, 1, 1, 1, 1, 1, 3, 2, 2, 1)),
-    "accumulate_gradients": (kernels.accumulate_gradients, (3, 3, 1, 1, 1, 1, 2, 2, 2, 2)),
-    "accumulate_hessian": (hessian_kernel.accumulate_hessian, (3, 1, 1, 1, 1, 1, 2, 2, 2, 2, 1)),
-    "gather_rows": (kernels.gather_rows, (3, 1, 1, 1, 1, 1, 2)),
-    "summarize_columns": (store_kernel.summarize_columns, (3, 1, 3, 1, 1, 1, 1, 2)),
-    "summarize_values": (store_kernel.summarize_values, (1, 0, 1)),
+    "store_columns": (store_kernel.store_columns, (1, 2, 1)),
+    "accumulate_gradients": (kernels.accumulate_gradients, (1, 2, 1, 1, 1, 2, 2, 2, 2)),
+    "accumulate_hessian": (hessian_kernel.accumulate_hessian, (1, 1, 1, 1, 1, 1, 2, 2, 2, 2, 1)),
+    "gather_rows": (kernels.gather_rows, (1, 1, 1, 1, 1, 1, 2)),
+    "summarize_columns": (tile_kernels.summarize_columns, (1, 1, 1, 1, 1, 2)),
+    "copy_rows": (tile_kernels.copy_rows, (1, 1, 1, 1, 1, 0)),
+    "widen_tiles": (tile_kernels.widen_tiles, (1, 1, 3)),
+    "hash_values": (store_kernel.hash_values, (1, 0, 1)),
     "decode_chunks": (pages.decode_chunks, (2, 1, 2)),
     "sketch_column": (sketch_kernel.sketch_column, (1, 1, 1, 1)),
     "read_footer": (thrift.read_footer, (1, 0, 1, 2, 2, 1)),
     "compute_curvatures": (row_kernels.compute_curvatures, (1, 1, 1)),
-    "mark_extreme_rows": (row_kernels.mark_extreme_rows, (3, 1, 2, 1)),
+    "mark_extreme_rows": (tile_kernels.mark_extreme_rows, (1, 1, 2, 1)),
     "measure_movement": (row_kernels.measure_movement, (1, 1, 1, 1)),
 }
 """Each kernel, and the axis count of each of its arguments."""

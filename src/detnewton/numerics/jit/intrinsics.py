@@ -4,6 +4,7 @@ from typing import Any
 
 from llvmlite import ir
 from numba import types
+from numba.core import cgutils
 from numba.extending import intrinsic
 
 from detnewton.numerics.layout import CACHE_LINE_BYTES
@@ -18,9 +19,9 @@ def emit_prefetch(builder: Any, address: Any) -> None:
     builder.call(function, [pointer, _INT32(0), _INT32(3), _INT32(1)])
 
 
-def emit_uncached_store(builder: Any, vector: Any, address: Any) -> None:
-    """`address` must be a multiple of the size of the float32 `vector`."""
-    store = builder.store(vector, builder.inttoptr(address, vector.type.as_pointer()), align=4 * vector.type.count)
+def emit_uncached_store(builder: Any, vector: Any, address: Any, byte_count: int) -> None:
+    """`address` must be a multiple of the size of `vector`, which is `byte_count`."""
+    store = builder.store(vector, builder.inttoptr(address, vector.type.as_pointer()), align=byte_count)
     store.set_metadata("nontemporal", builder.module.add_metadata([_INT32(1)]))
 
 
@@ -40,16 +41,28 @@ def cast_address(_typing_context: Any, address: Any) -> Any:
     return types.voidptr(address), generate
 
 
+@intrinsic(prefer_literal=True)  # type: ignore[untyped-decorator]
+def allocate_stack(_typing_context: Any, byte_count: Any) -> Any:
+    """Return the address of a constant number of undefined bytes. They are valid until the calling function returns."""
+
+    def generate(_context: Any, builder: Any, _signature: Any, _values: Any) -> Any:
+        with builder.goto_entry_block():
+            pointer = builder.alloca(ir.ArrayType(ir.IntType(8), byte_count.literal_value))
+        pointer.align = CACHE_LINE_BYTES
+        return builder.ptrtoint(pointer, cgutils.intp_t)
+
+    return types.int64(byte_count), generate
+
+
 @intrinsic  # type: ignore[untyped-decorator]
-def copy_line_uncached(_typing_context: Any, source: Any, target: Any) -> Any:
-    """Copy a cache line of float32 values with a non-temporal store. The address `target` must be aligned."""
+def exchange_atomically(_typing_context: Any, address: Any, value: Any) -> Any:
+    """Store the int64 `value`, and return the previous one. Other accesses are not reordered across this."""
 
-    def generate(_context: Any, builder: Any, _signature: Any, values: Any) -> None:
-        pointer_type = ir.VectorType(ir.FloatType(), CACHE_LINE_BYTES // 4).as_pointer()
-        line = builder.load(builder.inttoptr(values[0], pointer_type), align=1)
-        emit_uncached_store(builder, line, values[1])
+    def generate(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        pointer = builder.inttoptr(values[0], values[1].type.as_pointer())
+        return builder.atomic_rmw("xchg", pointer, values[1], "seq_cst")
 
-    return types.void(source, target), generate
+    return types.int64(types.int64, types.int64), generate
 
 
 @intrinsic  # type: ignore[untyped-decorator]

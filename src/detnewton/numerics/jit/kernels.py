@@ -1,5 +1,6 @@
-"""Numba loops over float32 tiles (see `numerics/layout.py`). All arithmetic is float64.
+"""Numba loops over tiles (see `numerics/layout.py`), which they receive as `Tiles.descriptor`.
 
+All arithmetic is float64.
 The innermost loops are written so that LLVM vectorises them; journal/decisions/gradient-kernel.md lists what prevents
 it. Their order of summation depends only on the processor and the array shapes. Indexes are not checked. Call the
 kernels through `numerics/native.py`, which caches their machine code if they neither allocate nor raise.
@@ -12,13 +13,10 @@ from typing import TypeVar
 import numba
 import numpy as np
 
-from detnewton.numerics.jit.intrinsics import prefetch_line
+from detnewton.numerics.jit.intrinsics import allocate_stack, prefetch_line
 from detnewton.numerics.jit.matrix_intrinsics import add_group_margins, add_group_products
-from detnewton.numerics.layout import (
-    CACHE_LINE_BYTES,
-    COLUMN_GROUP_SIZE,
-    MAX_MARGIN,
-)
+from detnewton.numerics.jit.tile_intrinsics import RUN_BUFFER_BYTES, get_cell_size, read_run
+from detnewton.numerics.layout import CACHE_LINE_BYTES, CELL_TYPE_BITS, MAX_MARGIN, TileField
 
 Function = TypeVar("Function")
 
@@ -27,7 +25,7 @@ _LOG1P_COEFFICIENTS = tuple(2 / power for power in range(1, 33, 2))
 _LN2_HIGH, _LN2_LOW = 0.6931471803691238, 1.9082149292705877e-10
 _ROUNDING_ADDEND = 1.5 * 2**52 + 1023
 """Adding it rounds a value to an integer, and leaves that integer plus the exponent bias in the low bits."""
-_GATHER_PREFETCH_COLUMN_COUNT = 4
+PREFETCH_COLUMN_COUNT = 8
 
 _OPTIONS = {"error_model": "numpy", "forceinline": True, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
 
@@ -45,10 +43,27 @@ def compile_reproducible_kernel(function: Function) -> Function:
 
 
 @compile_kernel()
+def unpack_tiles(tiles: np.ndarray) -> tuple[int, int, int, int]:
+    """Return the address, the tile count, the tile row count and the stride."""
+    return (
+        tiles[TileField.ADDRESS.value],
+        tiles[TileField.TILE_COUNT.value],
+        tiles[TileField.TILE_ROW_COUNT.value],
+        tiles[TileField.STRIDE.value],
+    )
+
+
+@compile_kernel()
+def prefetch_run(tile: int, position: int, row_count: int) -> None:
+    start = tile + (position >> CELL_TYPE_BITS)
+    for offset in range(0, row_count * get_cell_size(position), CACHE_LINE_BYTES):
+        prefetch_line(start + offset)
+
+
+@compile_kernel()
 def accumulate_gradients(
     tiles: np.ndarray,
-    error_tiles: np.ndarray,
-    is_used: np.ndarray,
+    groups: np.ndarray,
     labels: np.ndarray,
     weights: np.ndarray,
     offsets: np.ndarray,
@@ -59,65 +74,33 @@ def accumulate_gradients(
 ) -> None:
     """Add the weighted gradient and loss of each point to its row of `sums`.
 
-    Two points share each conversion to float64. A point has a coefficient for each column of `tiles`, then of
-    `error_tiles`, then the intercept. Its sums have the same entries, then the loss. `scratch` is (2, tile_row_count).
-    A tile is read from memory once, and otherwise from the cache. `margins`, of shape (point_count, row_count),
-    receives every row's margin, clipped to the range in which a row has any curvature. `is_used` says which groups of
-    those columns the model has. The others are skipped.
+    Two points share each conversion to float64. A point has a coefficient for each position in `groups`, which is
+    `ColumnGroups.positions`, then the intercept. Its sums have the same entries, then the loss. `scratch` is
+    (2, tile_row_count). A tile is read from memory once, and otherwise from the cache. `margins`, of shape
+    (point_count, row_count), receives every row's margin, clipped to the range in which a row has any curvature.
     """
-    tile_count, column_count, row_count = tiles.shape
+    address, tile_count, row_count, stride = unpack_tiles(tiles)
     for t in range(tile_count):
+        tile = address + t * stride
         for p in range(0, len(points), 2):
-            count = min(2, len(points) - p)
+            count, remaining_points, remaining_sums = min(2, len(points) - p), points[p:], sums[p:]
             for k in range(count):
                 for i in range(row_count):
                     scratch[k, i] = offsets[np.uint64(t * row_count + i)] + points[p + k, -1]
-            for part in range(2):
-                tile = error_tiles[t] if part else tiles[t]
-                _add_margins(tile, part * column_count, is_used, points[p:], scratch)
+            for group in range(len(groups)):
+                if count > 1:
+                    add_group_margins(tile, stride, groups, group, remaining_points, scratch, 2)
+                else:
+                    add_group_margins(tile, stride, groups, group, remaining_points, scratch, 1)
             for k in range(count):
                 for i in range(row_count):
                     margins[p + k, np.uint64(t * row_count + i)] = min(max(scratch[k, i], -MAX_MARGIN), MAX_MARGIN)
                 _replace_margins_by_residuals(scratch[k], labels, weights, t * row_count, sums[p + k])
-            for part in range(2):
-                tile = error_tiles[t] if part else tiles[t]
-                _add_column_products(tile, part * column_count, is_used, scratch, sums[p:])
-
-
-@compile_kernel()
-def _add_margins(
-    tile: np.ndarray, first_column: int, is_used: np.ndarray, points: np.ndarray, margins: np.ndarray
-) -> None:
-    """Evaluate the first two `points`, or the only one. Also prefetch the first half of the next tile."""
-    for j in range(0, len(tile), COLUMN_GROUP_SIZE):
-        if is_used[np.uint64(first_column + j) // np.uint64(COLUMN_GROUP_SIZE)]:
-            address = np.int64(tile.ctypes.data) + tile.nbytes + j * tile.strides[0] // 2
-            if len(points) > 1:
-                add_group_margins(tile, j, points, first_column + j, margins, 2, address)
-            else:
-                add_group_margins(tile, j, points, first_column + j, margins, 1, address)
-
-
-@compile_kernel()
-def _add_column_products(
-    tile: np.ndarray, first_column: int, is_used: np.ndarray, residuals: np.ndarray, sums: np.ndarray
-) -> None:
-    """Add to the first two rows of `sums`, or the only one. Also prefetch the second half of the next tile."""
-    for j in range(0, len(tile), COLUMN_GROUP_SIZE):
-        if is_used[np.uint64(first_column + j) // np.uint64(COLUMN_GROUP_SIZE)]:
-            address = np.int64(tile.ctypes.data) + (3 * tile.nbytes + j * tile.strides[0]) // 2
-            if len(sums) > 1:
-                add_group_products(tile, j, sums, first_column + j, residuals, 2, address)
-            else:
-                add_group_products(tile, j, sums, first_column + j, residuals, 1, address)
-
-
-@compile_kernel()
-def _prefetch_cells(tile: np.ndarray, first_cell: int, cell_count: int) -> None:
-    """`first_cell` is a flat index, and may be past the end of `tile`."""
-    start = np.int64(tile.ctypes.data) + first_cell * tile.itemsize
-    for line in range(cell_count * tile.itemsize // CACHE_LINE_BYTES):
-        prefetch_line(start + line * CACHE_LINE_BYTES)
+            for group in range(len(groups)):
+                if count > 1:
+                    add_group_products(tile, stride, groups, group, remaining_sums, scratch, 2)
+                else:
+                    add_group_products(tile, stride, groups, group, remaining_sums, scratch, 1)
 
 
 @compile_kernel(reorders_sums=True)
@@ -174,22 +157,23 @@ def gather_rows(
 
     `rows` is strictly increasing.
     """
-    row_count, start = tiles.shape[2], 0
+    address, _, row_count, stride = unpack_tiles(tiles)
+    start, buffer = 0, allocate_stack(RUN_BUFFER_BYTES)
     while start < len(rows):
         t, stop = rows[start] // row_count, start + 1
         while stop < len(rows) and rows[stop] < (t + 1) * row_count:
             stop += 1
-        first = rows[start] - t * row_count
+        tile, first = address + t * stride, rows[start] - t * row_count
         is_contiguous = rows[stop - 1] - rows[start] == stop - 1 - start
         for j in range(len(multipliers)):
-            column, multiplier, addend = tiles[t, positions[j]], multipliers[j], addends[j]
-            _prefetch_cells(tiles[t], (positions[j] + _GATHER_PREFETCH_COLUMN_COUNT) * row_count, row_count)
+            prefetch_run(tile, positions[min(j + PREFETCH_COLUMN_COUNT, len(positions) - 1)], row_count)
+            cells, multiplier, addend = read_run(tile, positions[j], row_count, buffer), multipliers[j], addends[j]
             if is_contiguous:
                 for n in range(stop - start):
                     k = np.uint64(start + n)
-                    output[j, k] = factors[k] * (multiplier * column[np.uint64(first + n)] + addend)
+                    output[j, k] = factors[k] * (multiplier * cells[np.uint64(first + n)] + addend)
             else:
                 for n in range(stop - start):
                     k = np.uint64(start + n)
-                    output[j, k] = factors[k] * (multiplier * column[np.uint64(rows[k] - t * row_count)] + addend)
+                    output[j, k] = factors[k] * (multiplier * cells[np.uint64(rows[k] - t * row_count)] + addend)
         start = stop

@@ -7,17 +7,32 @@ separately. None keeps more than `LANE_COUNT` accumulators, which is half of the
 from collections.abc import Callable
 from typing import Any
 
-from llvmlite import binding, ir
+from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
 from detnewton.numerics.jit.intrinsics import emit_prefetch
-from detnewton.numerics.layout import COLUMN_GROUP_SIZE, ROW_GROUP_SIZE, SKETCH_GROUP_SIZE
+from detnewton.numerics.jit.tile_intrinsics import (
+    DOUBLES,
+    FLOATS,
+    LANE_COUNT,
+    emit_cell_load,
+    emit_switch,
+    select_lanes,
+)
+from detnewton.numerics.layout import (
+    CACHE_LINE_BYTES,
+    CELL_SIZES,
+    CELL_TYPE_BITS,
+    COLUMN_GROUP_SIZE,
+    ROW_GROUP_SIZE,
+    SKETCH_GROUP_SIZE,
+    CellType,
+)
 
-LANE_COUNT = 16 if binding.get_host_cpu_features().get("avx512f") else 8
-_FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
-_DOUBLES = ir.VectorType(ir.DoubleType(), LANE_COUNT // 2)
+_STEP_ROW_COUNT = CACHE_LINE_BYTES // max(CELL_SIZES)
+"""An iteration of the gradient's loops takes this many rows, so that one prefetch covers its part of a run."""
 _FLAGS = ("contract",)
 
 
@@ -72,58 +87,88 @@ def add_sketch_squares(_typing_context: Any, sketch: Any, first: Any, panel: Any
 
 @intrinsic(prefer_literal=True)  # type: ignore[untyped-decorator]
 def add_group_margins(
-    _typing_context: Any, tile: Any, column: Any, points: Any, index: Any, margins: Any, count: Any, address: Any
+    _typing_context: Any, tile: Any, stride: Any, groups: Any, group: Any, points: Any, margins: Any, count: Any
 ) -> Any:
-    """Add `points[p, index + a] * tile[column + a]` to `margins[p]`, for each `p` below the constant `count`.
+    """Add `points[p, COLUMN_GROUP_SIZE * group + a]` times the run at position `groups[group, a]` to `margins[p]`.
 
-    `a` ranges over `COLUMN_GROUP_SIZE`. It prefetches half as many bytes as it reads of `tile`, from `address` on.
+    `tile` is the address of a tile. `a` ranges over `COLUMN_GROUP_SIZE`, and `p` over the constant `count`.
+    It prefetches the first half of the group's runs in the next tile, which is `stride` bytes further.
     """
 
     def generate(context: Any, builder: Any, signature: Any, values: Any) -> None:
-        tile, points, margins = (_Matrix(context, builder, signature.args[i], values[i]) for i in (0, 2, 4))
-        column, index, zero = values[1], values[3], values[1].type(0)
+        groups, points, margins = (_Matrix(context, builder, signature.args[i], values[i]) for i in (2, 4, 5))
+        runs, zero = _GroupRuns(builder, values[0], values[1], groups, values[3]), values[0].type(0)
         coefficients = [
-            [points.broadcast_cell(zero, p, index, a, _DOUBLES) for a in range(COLUMN_GROUP_SIZE)]
+            [points.broadcast_cell(zero, p, runs.first_index, a, DOUBLES) for a in range(COLUMN_GROUP_SIZE)]
             for p in range(count.literal_value)
         ]
-        with cgutils.for_range_slice(builder, zero, tile.width, zero.type(_DOUBLES.count)) as (row, _):
-            cells = _load_group(builder, tile, column, row, values[6])
-            for p, point in enumerate(coefficients):
-                total = margins.load_vector(zero, p, row, 0, _DOUBLES)
-                for coefficient, vector in zip(point, cells, strict=True):
-                    total = builder.fadd(total, builder.fmul(coefficient, vector, flags=_FLAGS), flags=_FLAGS)
-                margins.store_vector(zero, p, row, 0, total)
+        for cell_type in emit_switch(builder, runs.cell_type, CellType):
+            with cgutils.for_range_slice(builder, zero, margins.width, zero.type(_STEP_ROW_COUNT)) as (row, _):
+                runs.prefetch_cells(cell_type, row, 0)
+                for offset in range(0, _STEP_ROW_COUNT, DOUBLES.count):
+                    cells = runs.load_cells(cell_type, row, offset)
+                    for p, point in enumerate(coefficients):
+                        total = margins.load_vector(zero, p, row, offset, DOUBLES)
+                        for coefficient, vector in zip(point, cells, strict=True):
+                            total = builder.fadd(total, builder.fmul(coefficient, vector, flags=_FLAGS), flags=_FLAGS)
+                        margins.store_vector(zero, p, row, offset, total)
 
-    return types.void(tile, types.int64, points, types.int64, margins, count, types.int64), generate
+    return types.void(types.int64, types.int64, groups, types.int64, points, margins, count), generate
 
 
 @intrinsic(prefer_literal=True)  # type: ignore[untyped-decorator]
 def add_group_products(
-    _typing_context: Any, tile: Any, column: Any, sums: Any, index: Any, residuals: Any, count: Any, address: Any
+    _typing_context: Any, tile: Any, stride: Any, groups: Any, group: Any, sums: Any, residuals: Any, count: Any
 ) -> Any:
-    """Add `residuals[p] @ tile[column + a]` to `sums[p, index + a]`. The rest is as in `add_group_margins`."""
+    """Add the dot product of `residuals[p]` and the run at `groups[group, a]` to `sums[p]`.
+
+    The indexes are those of `add_group_margins`. It prefetches the other half of the group's runs in the next tile.
+    """
 
     def generate(context: Any, builder: Any, signature: Any, values: Any) -> None:
-        tile, sums, residuals = (_Matrix(context, builder, signature.args[i], values[i]) for i in (0, 2, 4))
-        column, index, zero = values[1], values[3], values[1].type(0)
+        groups, sums, residuals = (_Matrix(context, builder, signature.args[i], values[i]) for i in (2, 4, 5))
+        runs, zero = _GroupRuns(builder, values[0], values[1], groups, values[3]), values[0].type(0)
+        totals = [
+            [cgutils.alloca_once_value(builder, DOUBLES(None)) for _ in range(COLUMN_GROUP_SIZE)]
+            for _ in range(count.literal_value)
+        ]
+        for cell_type in emit_switch(builder, runs.cell_type, CellType):
+            with cgutils.for_range_slice(builder, zero, residuals.width, zero.type(_STEP_ROW_COUNT)) as (row, _):
+                runs.prefetch_cells(cell_type, row, 1)
+                for offset in range(0, _STEP_ROW_COUNT, DOUBLES.count):
+                    cells = runs.load_cells(cell_type, row, offset)
+                    for p, point_totals in enumerate(totals):
+                        factor = residuals.load_vector(zero, p, row, offset, DOUBLES)
+                        for total, vector in zip(point_totals, cells, strict=True):
+                            product = builder.fmul(factor, vector, flags=_FLAGS)
+                            builder.store(builder.fadd(builder.load(total), product, flags=_FLAGS), total)
+        for p, point_totals in enumerate(totals):
+            sums.add_vector(zero, p, runs.first_index, 0, _sum_lanes(builder, list(map(builder.load, point_totals))))
 
-        def load_operands(row: Any) -> tuple[list[Any], list[Any]]:
-            left = [residuals.load_vector(zero, p, row, 0, _DOUBLES) for p in range(count.literal_value)]
-            return left, _load_group(builder, tile, column, row, values[6])
-
-        totals = _sum_outer_products(builder, tile.width, _DOUBLES.count, load_operands)
-        for p in range(count.literal_value):
-            group = totals[p * COLUMN_GROUP_SIZE : (p + 1) * COLUMN_GROUP_SIZE]
-            sums.add_vector(zero, p, index, 0, _sum_lanes(builder, group))
-
-    return types.void(tile, types.int64, sums, types.int64, residuals, count, types.int64), generate
+    return types.void(types.int64, types.int64, groups, types.int64, sums, residuals, count), generate
 
 
-def _load_group(builder: Any, tile: "_Matrix", column: Any, row: Any, prefetched_address: Any) -> list[Any]:
-    """Return a float64 vector of each column of a group."""
-    emit_prefetch(builder, builder.add(prefetched_address, builder.mul(row, row.type(2 * COLUMN_GROUP_SIZE))))
-    cell_type = ir.VectorType(ir.FloatType(), _DOUBLES.count)
-    return [widen_floats(builder, tile.load_vector(column, a, row, 0, cell_type)) for a in range(COLUMN_GROUP_SIZE)]
+class _GroupRuns:
+    """Emits accesses to the runs of one group of columns in one tile. All of them have the same `CellType`."""
+
+    def __init__(self, builder: Any, tile: Any, stride: Any, groups: "_Matrix", group: Any) -> None:
+        integer = tile.type
+        positions = [groups.load_vector(group, 0, integer(0), a, integer) for a in range(COLUMN_GROUP_SIZE)]
+        self._builder, self._stride = builder, stride
+        self._addresses = [builder.add(tile, builder.lshr(item, integer(CELL_TYPE_BITS))) for item in positions]
+        self.cell_type = builder.and_(positions[0], integer(2**CELL_TYPE_BITS - 1))
+        self.first_index = builder.mul(group, integer(COLUMN_GROUP_SIZE))
+
+    def load_cells(self, cell_type: CellType, row: Any, offset: int) -> list[Any]:
+        """Return a float64 vector of each run, from `row + offset` on."""
+        row = self._builder.add(row, row.type(offset))
+        return [emit_cell_load(self._builder, cell_type, address, row, DOUBLES) for address in self._addresses]
+
+    def prefetch_cells(self, cell_type: CellType, row: Any, half: int) -> None:
+        builder, count = self._builder, COLUMN_GROUP_SIZE // 2
+        offset = builder.add(self._stride, builder.mul(row, row.type(CELL_SIZES[cell_type])))
+        for address in self._addresses[half * count : (half + 1) * count]:
+            emit_prefetch(builder, builder.add(address, offset))
 
 
 class _Matrix:
@@ -133,10 +178,10 @@ class _Matrix:
         array = context.make_array(array_type)(context, builder, value)
         self._builder, self._data, self.width = builder, array.data, builder.extract_value(array.shape, 1)
 
-    def load_vector(self, i: Any, i_offset: int, j: Any, j_offset: int, vector_type: Any = _FLOATS) -> Any:
+    def load_vector(self, i: Any, i_offset: int, j: Any, j_offset: int, vector_type: Any = FLOATS) -> Any:
         return self._builder.load(self._locate_cell(i, i_offset, j, j_offset, vector_type), align=4)
 
-    def broadcast_cell(self, i: Any, i_offset: int, j: Any, j_offset: int = 0, vector_type: Any = _FLOATS) -> Any:
+    def broadcast_cell(self, i: Any, i_offset: int, j: Any, j_offset: int = 0, vector_type: Any = FLOATS) -> Any:
         cell = self.load_vector(i, i_offset, j, j_offset, ir.VectorType(vector_type.element, 1))
         return select_lanes(self._builder, cell, cell, [0] * vector_type.count)
 
@@ -185,10 +230,6 @@ def _sum_lanes(builder: Any, vectors: list[Any]) -> Any:
     while total.type.count > vector_count:
         total = add_neighbours(total, total, total.type.count)
     return total
-
-
-def select_lanes(builder: Any, first: Any, second: Any, lanes: range | list[int]) -> Any:
-    return builder.shuffle_vector(first, second, ir.VectorType(ir.IntType(32), len(lanes))(list(lanes)))
 
 
 def widen_floats(builder: Any, vector: Any) -> Any:

@@ -25,13 +25,3 @@ def compute_curvatures(margins: np.ndarray, weights: np.ndarray, curvatures: np.
     for i in range(len(weights)):
         probability, _ = evaluate_row(-abs(np.float64(margins[i])), 0.0)
         curvatures[i] = weights[i] * probability * (1 - probability) * (abs(margins[i]) < MAX_MARGIN)
-
-
-@compile_kernel()
-def mark_extreme_rows(tiles: np.ndarray, columns: np.ndarray, bounds: np.ndarray, is_marked: np.ndarray) -> None:
-    """Mark each row that has a cell outside `bounds[0, j]` to `bounds[1, j]`, for a `j` in `columns`."""
-    for t in range(len(tiles)):
-        for k in range(len(columns)):
-            cells, low, high = tiles[t, columns[k]], bounds[0, columns[k]], bounds[1, columns[k]]
-            for i in range(len(cells)):
-                is_marked[np.uint64(t * len(cells) + i)] |= (cells[i] < low) | (cells[i] > high)

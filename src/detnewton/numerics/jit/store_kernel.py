@@ -1,132 +1,189 @@
-"""The Numba loop that checks, summarises, hashes and stores decoded columns. `kernels.py` states the conventions."""
+"""The Numba code that checks, summarises, hashes and stores a decoded column. `kernels.py` states the conventions.
 
-from typing import Any
+A source is the address of values and their `ValueType`. The vector loops take whole tiles, so a column is passed to
+them as two parts: its whole tiles, and a padded float64 copy of its other rows.
+"""
 
 import numpy as np
-from numba import carray
 
-from detnewton.numerics.jit.intrinsics import cast_address, copy_line_uncached, fence_stores, prefetch_line
-from detnewton.numerics.jit.kernels import compile_kernel
-from detnewton.numerics.jit.store_intrinsics import copy_and_summarize
-from detnewton.numerics.layout import CACHE_LINE_BYTES, ROW_KEY_MULTIPLIER, Statistic
+from detnewton.numerics.jit.intrinsics import allocate_stack, exchange_atomically, fence_stores
+from detnewton.numerics.jit.kernels import compile_kernel, unpack_tiles
+from detnewton.numerics.jit.memory_access import load_item, load_value, store_value
+from detnewton.numerics.jit.store_intrinsics import (
+    FLOAT32_MAX,
+    are_cells_exact,
+    find_extremes,
+    find_weighted_extremes,
+    read_value,
+    write_runs,
+)
+from detnewton.numerics.jit.tile_intrinsics import get_cell_size
+from detnewton.numerics.layout import (
+    CELL_TYPE_BITS,
+    MAX_TILE_ROW_COUNT,
+    ROW_KEY_MULTIPLIER,
+    SLOT_BYTES,
+    BuilderField,
+    CellType,
+    Statistic,
+    ValueType,
+)
+from detnewton.numerics.limits import MAX_MAGNITUDE
 
-_MAX_INT64 = 2**63 - 1
+Source = tuple[int, int]
+Parts = tuple[tuple[Source, int, int], ...]
+"""Each part's source, first row and row count."""
+
 _FLOAT32_MAX_INTEGER = 2.0**24
-_FLOAT32_MAX = float(np.finfo(np.float32).max)
-_PREFETCH_COLUMN_COUNT = 4
-_NO_SUMS = 0.0, 0.0, np.float32(np.inf), np.float32(-np.inf), np.uint64(0)
+_FLOAT64_MAX_INTEGER = 2.0**53
+_BUFFER_BYTES = 8 * MAX_TILE_ROW_COUNT
+_STATISTICS_BYTES = 8 * len(Statistic)
+_SEARCH_ROW_COUNT = 4096
+"""The search for weighted extremes checks after this many rows whether it has found the unweighted ones."""
 
 
 @compile_kernel()
-def store_columns(
-    sources: np.ndarray,
-    bounds: np.ndarray,
-    sample_rows: np.ndarray,
-    click_rows: np.ndarray,
-    click_weights: np.ndarray,
-    weights: np.ndarray,
-    scratch: np.ndarray,
-    tiles: np.ndarray,
-    errors: np.ndarray,
-    statistics: np.ndarray,
-    prototype: np.ndarray,
-) -> None:
-    """Store columns in `tiles`, and fill their rows of `statistics`.
-
-    Each row of `sources` has the address of the values, their item size, and the column; only those of `prototype`'s
-    type are stored. `bounds` has the index of the first row in its file, and the row count. `weights` has one entry if
-    all are equal and positive. Only the rows of positive weight choose a column's shift and unit.
-    `errors[k]` receives the rounding errors of source `k`, unless it cannot have any.
-    `scratch` is at least as long as `sample_rows` and as a column of a tile.
-    """
+def store_columns(builder: np.ndarray, sources: np.ndarray, is_stored: np.ndarray) -> None:
+    """Each row of `sources` has the address of a column's values, their `ValueType`, and the column."""
     for k in range(len(sources)):
-        address, column = cast_address(sources[k, 0]), sources[k, 2]
-        rows, outputs = (sample_rows, click_rows, click_weights, weights, scratch), (errors[k], statistics[column])
-        if sources[k, 1] == prototype.itemsize:
-            values = carray(address, bounds[1], prototype.dtype)
-            _store_column(values, bounds[0], rows, tiles, column, outputs)
+        is_stored[k] = store_column(builder, sources[k, 2], sources[k, 1], sources[k, 0])
     fence_stores()
 
 
 @compile_kernel()
-def _store_column(
-    values: np.ndarray,
-    first_row: int,
-    rows: tuple[np.ndarray, ...],
-    tiles: np.ndarray,
-    column: int,
-    outputs: tuple[np.ndarray, ...],
-) -> None:
-    (sample_rows, click_rows, click_weights, weights, scratch), (errors, statistics) = rows, outputs
-    shift = _choose_shift(values, weights, sample_rows, scratch)
-    row_count = tiles.shape[2]
-    sums, copied_count = _NO_SUMS, len(values) // row_count if values.itemsize == 4 and shift == 0 else 0
-    if copied_count:
-        source, target = np.int64(values.ctypes.data), np.int64(tiles.ctypes.data) + 4 * column * row_count
-        sums = copy_and_summarize(source, target, tiles.strides[0], copied_count, row_count, first_row)
-    start = copied_count * row_count
-    _summarize_values(values[start:], shift, first_row + start, sums, statistics)
-    lowest, highest = statistics[Statistic.MINIMUM.value], statistics[Statistic.MAXIMUM.value]
-    statistics[Statistic.MAGNITUDE.value] = abs(lowest) if abs(lowest) > highest or lowest != lowest else abs(highest)
-    if len(weights) > 1:
-        _summarize_weighted_values(values, shift, weights, statistics)
-    minimum, maximum = statistics[Statistic.MINIMUM.value], statistics[Statistic.MAXIMUM.value]
-    if minimum > maximum:  # No row has weight.
-        minimum, maximum = lowest, highest
-    # The limit of precision is checked relative to the origin, also where sentinels hide the offset from the sample.
-    origin = min(max(0.0, minimum), maximum)
-    if shift == 0 and values.itemsize > 4 and (abs(origin) > _FLOAT32_MAX_INTEGER or np.float32(origin) != origin):
-        shift = origin
-        if len(weights) > 1:
-            _summarize_weighted_values(values, shift, weights, statistics)
-        else:
-            _summarize_values(values, shift, first_row, _NO_SUMS, statistics)
-    statistics[Statistic.SHIFT.value] = shift
-    statistics[Statistic.UNIT.value] = unit = _choose_unit(max(maximum - shift, shift - minimum))
-    if len(weights) == 1:
-        statistics[Statistic.TOTAL.value] *= weights[0]
-        statistics[Statistic.SQUARE_TOTAL.value] *= weights[0]
-    click_total = 0.0
-    for k in range(len(click_rows)):
-        row = np.uint64(click_rows[k])
-        click_total += click_weights[k] * (values[row] - shift)
-    statistics[Statistic.CLICK_TOTAL.value] = click_total
-    buffer = carray(cast_address(scratch.ctypes.data), row_count, np.float32)
-    _write_tiles(values, shift, 1 / unit, buffer, tiles, column, copied_count if unit == 1 else 0)
-    error_count = underflow_count = 0
-    if values.itemsize > 4 or shift != 0:
-        for i in range(len(values)):
-            exact = _scale_value(values[i], shift, 1 / unit)
-            errors[i] = exact - np.float32(exact)
-            error_count += errors[i] != 0
-            underflow_count += (np.float32(exact) == 0) & (values[i] != shift)
-    statistics[Statistic.ERROR_COUNT.value] = error_count
-    is_clipped = max(highest - shift, shift - lowest) > _FLOAT32_MAX * unit
+def store_column(builder: np.ndarray, column: int, value_type: int, address: int) -> bool:
+    """Store all values of `column` in the narrowest exact `CellType`, with their statistics and rounding errors.
+
+    `builder` is `RowBlockBuilder.descriptor`. Return False, with nothing stored, if a value is not finite, exceeds
+    `MAX_MAGNITUDE` or is an integer that float64 may round, or if the tiles are full. A stored column is left as it is.
+    Call `fence_stores` before another thread reads the tiles.
+    """
+    positions = builder[BuilderField.POSITIONS_ADDRESS.value] + 16 * column
+    if load_value(positions, np.int64) >= 0:
+        return True
+    tiles, _, tile_row_count, stride = unpack_tiles(builder)
+    source, row_count = (np.int64(address), np.int64(value_type)), builder[BuilderField.ROW_COUNT.value]
+    remainder = row_count % tile_row_count
+    whole_count, padded_count, buffer = (
+        row_count - remainder,
+        tile_row_count * (remainder > 0),
+        allocate_stack(_BUFFER_BYTES),
+    )
+    for i in range(padded_count):
+        store_value(buffer + 8 * i, read_value(source, min(whole_count + i, row_count - 1)))
+    last_source = buffer, np.int64(ValueType.FLOAT64.value)
+    parts = (source, np.int64(0), whole_count), (last_source, whole_count, padded_count)
+
+    lowest, highest, has_nan = _find_range(parts)
+    magnitude = max(-lowest, highest)
+    if (
+        has_nan
+        or magnitude > MAX_MAGNITUDE
+        or (value_type == ValueType.INT64.value and magnitude >= _FLOAT64_MAX_INTEGER)
+    ):
+        return False
+    weights, has_equal_weights = (
+        builder[BuilderField.WEIGHTS_ADDRESS.value],
+        builder[BuilderField.HAS_EQUAL_WEIGHTS.value],
+    )
+    minimum, maximum = (lowest, highest) if has_equal_weights else _find_weighted_range(parts, weights, lowest, highest)
+    shift = _choose_shift(builder, source, minimum, maximum)
+    unit = _choose_unit(max(maximum - shift, shift - minimum))
+    for i in range(remainder, padded_count):
+        store_value(buffer + 8 * i, shift)
+    cell_type, has_errors = _choose_cell_type(parts, lowest - shift, highest - shift, shift, unit)
+    position, error_position = _allocate_positions(builder, cell_type, has_errors)
+    if position < 0:
+        return False
+
+    total, square_total, content_hash, has_underflow = 0.0, 0.0, np.uint64(0), False
+    first_row = builder[BuilderField.FIRST_ROW.value]
+    for part, start, count in parts:
+        part_tiles = tiles + start // tile_row_count * stride, count // tile_row_count, tile_row_count, stride
+        rows = first_row + start, 0 if has_equal_weights else weights + 8 * start
+        sums = write_runs(part, part_tiles, (position, error_position), (shift, unit), rows)
+        total += sums[0]
+        square_total += sums[1]
+        content_hash += sums[2]
+        has_underflow |= sums[3]
+    for row in range(row_count, whole_count + padded_count):
+        content_hash -= hash_value(shift, first_row + row)
+    common_weight = load_value(weights, np.float64) if has_equal_weights else 1.0
+    is_clipped = max(highest - shift, shift - lowest) > FLOAT32_MAX * unit
     has_small_values = abs(shift) > 16 * abs(min(max(0.0, lowest), highest)) + (maximum - minimum)
-    statistics[Statistic.IS_PRIVATE.value] = is_clipped or has_small_values or underflow_count > 0
+    statistics = builder[BuilderField.STATISTICS_ADDRESS.value] + _STATISTICS_BYTES * column
+    store_value(statistics + 8 * Statistic.SHIFT.value, shift)
+    store_value(statistics + 8 * Statistic.UNIT.value, unit)
+    store_value(statistics + 8 * Statistic.TOTAL.value, total * common_weight)
+    store_value(statistics + 8 * Statistic.SQUARE_TOTAL.value, square_total * common_weight)
+    store_value(statistics + 8 * Statistic.CLICK_TOTAL.value, _sum_clicks(builder, source, shift))
+    store_value(statistics + 8 * Statistic.MINIMUM.value, minimum)
+    store_value(statistics + 8 * Statistic.MAXIMUM.value, maximum)
+    store_value(statistics + 8 * Statistic.HASH_BITS.value, content_hash)
+    store_value(statistics + 8 * Statistic.IS_PRIVATE.value, 1.0 * (is_clipped or has_small_values or has_underflow))
+    store_value(positions, position)
+    store_value(positions + 8, error_position)
+    return True
 
 
 @compile_kernel()
-def _choose_shift(values: np.ndarray, weights: np.ndarray, sample_rows: np.ndarray, sample: np.ndarray) -> float:
-    """Return a sample median if it is far larger than the spread, otherwise 0, which keeps float32 input exact.
+def _find_range(parts: Parts) -> tuple[float, float, bool]:
+    """Return the extremes of all rows, and whether a value is NaN. Infinities or overflow may also set the latter."""
+    lowest, highest, has_nan = np.inf, -np.inf, False
+    for source, _, count in parts:
+        minimum, maximum, total = find_extremes(source, count)
+        lowest, highest = min(lowest, minimum), max(highest, maximum)
+        has_nan |= total != total
+    return lowest, highest, has_nan
 
-    Subtracting it from a far smaller value would round that value away, so such a column is not shifted.
+
+@compile_kernel()
+def _find_weighted_range(parts: Parts, weights: int, lowest: float, highest: float) -> tuple[float, float]:
+    """Return the extremes of the rows of positive weight, or `lowest` and `highest` if there is no such row."""
+    minimum, maximum = np.inf, -np.inf
+    for source, first_row, count in parts:
+        start = 0
+        while start < count and (minimum > lowest or maximum < highest):
+            stop = min(start + _SEARCH_ROW_COUNT, count)
+            low, high = find_weighted_extremes(source, start, stop, weights + 8 * first_row)
+            minimum, maximum, start = min(minimum, low), max(maximum, high), stop
+    return (minimum, maximum) if minimum <= maximum else (lowest, highest)
+
+
+@compile_kernel()
+def _choose_shift(builder: np.ndarray, source: Source, minimum: float, maximum: float) -> float:
+    """Return a sample median if it is far larger than the spread, otherwise mostly 0, which keeps float32 input exact.
+
+    Subtracting the median from a far smaller value would round that value away, so such a column does not use it.
+    `minimum` and `maximum` are those of the rows of positive weight.
     """
-    count = len(sample_rows)
-    sample[0] = 0.0
+    count, sample = builder[BuilderField.SAMPLE_COUNT.value], allocate_stack(_BUFFER_BYTES)
+    store_value(sample, 0.0)
     for k in range(count):
-        value, position = values[sample_rows[k]], k
-        while position > 0 and sample[position - 1] > value:
-            sample[position] = sample[position - 1]
-            position -= 1
-        sample[position] = value
-    median: float = sample[count // 2]
-    if not abs(median) > 16 * (sample[max(count - 1 - count // 8, 0)] - sample[count // 8]):
-        return 0.0
-    small_count = 0
-    for i in range(len(values)):
-        small_count += (abs(values[i]) < abs(median) / 16) & (len(weights) == 1 or weights[i] > 0)
-    return 0.0 if small_count else median
+        value, index = read_value(source, load_item(builder[BuilderField.SAMPLE_ROWS_ADDRESS.value], k, np.int64)), k
+        while index > 0 and load_item(sample, index - 1, np.float64) > value:
+            store_value(sample + 8 * index, load_item(sample, index - 1, np.float64))
+            index -= 1
+        store_value(sample + 8 * index, value)
+    median: float = load_item(sample, count // 2, np.float64)
+    spread = load_item(sample, max(count - 1 - count // 8, 0), np.float64) - load_item(sample, count // 8, np.float64)
+    if abs(median) > 16 * spread and not _has_smaller_value(builder, source, minimum, maximum, abs(median) / 16):
+        return median
+    # The limit of precision is checked relative to the origin, also where sentinels hide the offset from the sample.
+    origin = min(max(0.0, minimum), maximum)
+    return origin if abs(origin) > _FLOAT32_MAX_INTEGER or np.float32(origin) != origin else 0.0
+
+
+@compile_kernel()
+def _has_smaller_value(builder: np.ndarray, source: Source, minimum: float, maximum: float, limit: float) -> bool:
+    """Return whether a row of positive weight has a magnitude below `limit`."""
+    if minimum > -limit or maximum < limit:
+        return minimum < limit and maximum > -limit
+    weights = builder[BuilderField.WEIGHTS_ADDRESS.value]
+    for row in range(builder[BuilderField.ROW_COUNT.value]):
+        if abs(read_value(source, row)) < limit and load_item(weights, row, np.float64) > 0:
+            return True
+    return False
 
 
 @compile_kernel()
@@ -138,159 +195,72 @@ def _choose_unit(deviation: float) -> float:
 
 
 @compile_kernel()
-def summarize_values(values: np.ndarray, first_row: int, statistics: np.ndarray) -> None:
-    """Set the unweighted sums, the extremes and the hash of values that are not stored."""
-    _summarize_values(values, 0.0, first_row, _NO_SUMS, statistics)
+def _choose_cell_type(parts: Parts, lowest: float, highest: float, shift: float, unit: float) -> tuple[int, bool]:
+    """Return the `CellType` of values whose differences from `shift` have these extremes, and whether it rounds any."""
+    value_type = parts[0][0][1]
+    has_integers = value_type < ValueType.FLOAT32.value
+    is_integer = unit == 1 and lowest >= -(2**15) and highest < 2**15
+    is_float = unit == 1 and value_type == ValueType.FLOAT32.value and shift == 0
+    is_float |= has_integers and max(-lowest, highest) <= _FLOAT32_MAX_INTEGER
+    while True:  # The integer types are tried first, and then float32.
+        is_exact = True
+        for source, _, count in parts:
+            if is_exact and not (has_integers if is_integer else is_float):
+                is_exact = are_cells_exact(source, count, shift, unit, is_integer)
+        if not is_integer:
+            return CellType.FLOAT32.value, not is_exact
+        if is_exact:
+            return CellType.UINT8.value if lowest >= 0 and highest < 2**8 else CellType.INT16.value, False
+        is_integer = False
 
 
-@compile_kernel(reorders_sums=True)
-def _summarize_values(
-    values: np.ndarray, shift: float, first_row: int, sums: tuple[Any, ...], statistics: np.ndarray
-) -> None:
-    """Set the sums and the extremes as if every weight were 1, and the hash. A NaN becomes an extreme.
+@compile_kernel()
+def _allocate_positions(builder: np.ndarray, cell_type: int, has_errors: bool) -> tuple[int, int]:
+    """Return the positions of a column's cells and of its rounding errors. The first is -1 if the tiles are full."""
+    lock = np.int64(builder.ctypes.data) + 8 * BuilderField.LOCK.value
+    while exchange_atomically(lock, 1):
+        pass
+    position = _allocate_position(builder, cell_type)
+    error_position = _allocate_position(builder, CellType.FLOAT32.value) if has_errors else -1
+    is_full = builder[BuilderField.SLOT_COUNT.value] > builder[BuilderField.MAX_SLOT_COUNT.value]
+    exchange_atomically(lock, 0)
+    return -1 if is_full else position, error_position
 
-    `sums` are those of the column's earlier values, as `copy_and_summarize` returns them.
-    """
-    total, square_total, lowest, highest, content_hash = sums
-    minimum, maximum = _encode_order(lowest), _encode_order(highest)
-    row_key = np.uint64(first_row) * np.uint64(ROW_KEY_MULTIPLIER)
+
+@compile_kernel()
+def _allocate_position(builder: np.ndarray, cell_type: int) -> int:
+    """A slot has only one cell type, so the number of slots does not depend on the order of the columns."""
+    _, _, tile_row_count, stride = unpack_tiles(builder)
+    cursor = builder[BuilderField.UINT8_CURSOR.value + cell_type]
+    if cursor % SLOT_BYTES == 0:
+        cursor = SLOT_BYTES * builder[BuilderField.SLOT_COUNT.value]
+        builder[BuilderField.SLOT_COUNT.value] += 1
+    builder[BuilderField.UINT8_CURSOR.value + cell_type] = cursor + get_cell_size(cell_type)
+    offset = cursor * tile_row_count
+    position: int = (offset // stride * builder[BuilderField.PANEL_BYTES.value] + offset % stride) << CELL_TYPE_BITS
+    return position | cell_type
+
+
+@compile_kernel()
+def _sum_clicks(builder: np.ndarray, source: Source, shift: float) -> float:
+    rows, weights = builder[BuilderField.CLICK_ROWS_ADDRESS.value], builder[BuilderField.CLICK_WEIGHTS_ADDRESS.value]
+    total = 0.0
+    for k in range(builder[BuilderField.CLICK_COUNT.value]):
+        total += load_item(weights, k, np.float64) * (read_value(source, load_item(rows, k, np.int64)) - shift)
+    return total
+
+
+@compile_kernel()
+def hash_value(value: float, row: int) -> np.uint64:
+    """Return XXH3's accumulation step for one cell, keyed by the index of its row in the file."""
+    bits = np.float64(value).view(np.uint64)
+    keyed = bits ^ np.uint64(row) * np.uint64(ROW_KEY_MULTIPLIER)
+    return (keyed >> np.uint64(32)) * (keyed & np.uint64(0xFFFFFFFF)) + bits
+
+
+@compile_kernel()
+def hash_values(values: np.ndarray, first_row: int, content_hash: np.ndarray) -> None:
+    total = np.uint64(0)
     for i in range(len(values)):
-        deviation = _subtract_shift(values[i], shift)
-        total += deviation
-        square_total += deviation * deviation
-        minimum, maximum = min(minimum, _encode_order(values[i])), max(maximum, _encode_order(values[i]))
-        bits = np.float64(values[i]).view(np.uint64)
-        content_hash += ((bits ^ row_key) >> np.uint64(32)) * ((bits ^ row_key) & np.uint64(0xFFFFFFFF)) + bits
-        row_key += np.uint64(ROW_KEY_MULTIPLIER)
-    statistics[Statistic.TOTAL.value], statistics[Statistic.SQUARE_TOTAL.value] = total, square_total
-    statistics[Statistic.MINIMUM.value] = _decode_order(minimum)
-    statistics[Statistic.MAXIMUM.value] = _decode_order(maximum)
-    statistics[Statistic.HASH_BITS.value] = np.uint64(content_hash).view(np.float64)
-
-
-@compile_kernel(reorders_sums=True)
-def _summarize_weighted_values(values: np.ndarray, shift: float, weights: np.ndarray, statistics: np.ndarray) -> None:
-    total = square_total = 0.0
-    highest, lowest = _encode_order(np.inf), _encode_order(-np.inf)
-    minimum, maximum = highest, lowest
-    for i in range(len(values)):
-        deviation, key = _subtract_shift(values[i], shift), _encode_order(values[i])
-        total += weights[i] * deviation
-        square_total += weights[i] * deviation * deviation
-        minimum = min(minimum, key if weights[i] > 0 else highest)
-        maximum = max(maximum, key if weights[i] > 0 else lowest)
-    statistics[Statistic.TOTAL.value], statistics[Statistic.SQUARE_TOTAL.value] = total, square_total
-    statistics[Statistic.MINIMUM.value] = _decode_order(minimum)
-    statistics[Statistic.MAXIMUM.value] = _decode_order(maximum)
-
-
-@compile_kernel()
-def summarize_columns(
-    tiles: np.ndarray,
-    positions: np.ndarray,
-    error_tiles: np.ndarray,
-    error_positions: np.ndarray,
-    no_errors: np.ndarray,
-    weights: np.ndarray,
-    click_weights: np.ndarray,
-    statistics: np.ndarray,
-) -> None:
-    """Add the totals and extremes of stored cells to `statistics`. The zeros `no_errors` stand for a position of -1."""
-    for t in range(len(tiles)):
-        start = t * tiles.shape[2]
-        for j in range(len(positions)):
-            cells, column = tiles[t, positions[j]], statistics[j]
-            following = tiles[t, positions[min(j + _PREFETCH_COLUMN_COUNT, len(positions) - 1)]]
-            for offset in range(0, 4 * len(cells), CACHE_LINE_BYTES):
-                prefetch_line(np.int64(following.ctypes.data) + offset)
-            errors = error_tiles[t, error_positions[j]] if error_positions[j] >= 0 else no_errors
-            _sum_cells(cells, errors, weights[start:], click_weights[start:], column)
-            if error_positions[j] >= 0 or _exceeds_extremes(cells, column):
-                _update_extremes(cells, errors, weights[start:], column)
-
-
-@compile_kernel(reorders_sums=True)
-def _sum_cells(
-    cells: np.ndarray, errors: np.ndarray, weights: np.ndarray, click_weights: np.ndarray, statistics: np.ndarray
-) -> None:
-    total = square_total = click_total = 0.0
-    for i in range(len(cells)):
-        value = _subtract_shift(np.float64(cells[i]), -np.float64(errors[i]))
-        total += weights[i] * value
-        square_total += weights[i] * value * value
-        click_total += click_weights[i] * value
-    statistics[Statistic.TOTAL.value] += total
-    statistics[Statistic.SQUARE_TOTAL.value] += square_total
-    statistics[Statistic.CLICK_TOTAL.value] += click_total
-
-
-@compile_kernel()
-def _exceeds_extremes(cells: np.ndarray, statistics: np.ndarray) -> bool:
-    """It is several times faster than `_update_extremes`, and rarely true after the first tiles."""
-    minimum, maximum = np.float32(statistics[Statistic.MINIMUM.value]), np.float32(statistics[Statistic.MAXIMUM.value])
-    is_exceeded = False
-    for i in range(len(cells)):
-        is_exceeded |= (cells[i] < minimum) | (cells[i] > maximum)
-    return is_exceeded
-
-
-@compile_kernel()
-def _update_extremes(cells: np.ndarray, errors: np.ndarray, weights: np.ndarray, statistics: np.ndarray) -> None:
-    highest, lowest = _encode_order(np.inf), _encode_order(-np.inf)
-    minimum, maximum = highest, lowest
-    for i in range(len(cells)):
-        key = _encode_order(np.float64(cells[i]) + np.float64(errors[i]))
-        minimum = min(minimum, key if weights[i] > 0 else highest)
-        maximum = max(maximum, key if weights[i] > 0 else lowest)
-    statistics[Statistic.MINIMUM.value] = min(statistics[Statistic.MINIMUM.value], _decode_order(minimum))
-    statistics[Statistic.MAXIMUM.value] = max(statistics[Statistic.MAXIMUM.value], _decode_order(maximum))
-
-
-@compile_kernel()
-def _write_tiles(
-    values: np.ndarray,
-    shift: float,
-    multiplier: float,
-    buffer: np.ndarray,
-    tiles: np.ndarray,
-    column: int,
-    first_tile: int,
-) -> None:
-    """The stores bypass the cache, which would otherwise read each line from memory before it is overwritten."""
-    row_count = tiles.shape[2]
-    for t in range(first_tile, len(tiles)):
-        count = min(row_count, len(values) - t * row_count)
-        source = np.int64(values.ctypes.data) + 4 * t * row_count
-        if values.itemsize > 4 or shift != 0 or multiplier != 1 or count < row_count:
-            source = np.int64(buffer.ctypes.data)
-            for i in range(count):
-                buffer[i] = _scale_value(values[np.uint64(t * row_count + i)], shift, multiplier)
-            for i in range(count, row_count):
-                buffer[np.uint64(i)] = 0
-        target = np.int64(tiles.ctypes.data) + 4 * (t * tiles.shape[1] + column) * row_count
-        for line in range(4 * row_count // CACHE_LINE_BYTES):
-            copy_line_uncached(source + line * CACHE_LINE_BYTES, target + line * CACHE_LINE_BYTES)
-
-
-@compile_kernel()
-def _scale_value(value: float, shift: float, multiplier: float) -> float:
-    """Only a row of weight 0 can exceed float32's range. It stays finite, so that its product with that weight is 0."""
-    return min(max((value - shift) * multiplier, -_FLOAT32_MAX), _FLOAT32_MAX)
-
-
-@compile_kernel()
-def _subtract_shift(value: float, shift: float) -> float:
-    """A separate function, because the caller's permission to reorder must not apply to this subtraction."""
-    return value - shift
-
-
-@compile_kernel()
-def _encode_order(value: float) -> int:
-    """Return an integer that sorts as `value` does. LLVM vectorises the minimum of integers, but not of floats."""
-    bits: int = np.float64(value).view(np.int64)  # type: ignore[assignment]
-    return bits ^ _MAX_INT64 if bits < 0 else bits
-
-
-@compile_kernel()
-def _decode_order(key: int) -> float:
-    return np.int64(key ^ _MAX_INT64 if key < 0 else key).view(np.float64)
+        total += hash_value(values[i], first_row + i)
+    content_hash[0] = total

@@ -119,7 +119,7 @@ class SummarizedRows(SplitRows):
         )
         self.slices, block = [fit_slice], fit_slice.block
         # Both samples count at the size of the fit sample, so that no decision depends on the check sample.
-        self.byte_count = 2 * (block.tiles.nbytes + block.error_tiles.nbytes + _ROW_OVERHEAD_BYTES * len(block.weights))
+        self.byte_count = 2 * (block.tiles.byte_count + _ROW_OVERHEAD_BYTES * len(block.weights))
         self.byte_count += 2 * block.labels.nbytes + self.column_sample.byte_count
         dimension = len(self.anchor.point)
         is_affordable = 16 * dimension**2 <= _MAX_MATRIX_SHARE * self.share * self._row_byte_count

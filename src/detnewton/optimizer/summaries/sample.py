@@ -7,8 +7,8 @@ from dataclasses import replace
 import numpy as np
 
 from detnewton.numerics.hessian import compute_curvatures
-from detnewton.numerics.layout import COLUMN_GROUP_SIZE, ROW_GROUP_SIZE
-from detnewton.numerics.row_block import RowBlock, allocate_aligned, pad_labels, pad_rows, round_up
+from detnewton.numerics.layout import ROW_GROUP_SIZE
+from detnewton.numerics.row_block import RowBlock, copy_cells, pad_labels, pad_rows
 from detnewton.numerics.split_rows import RowSlice, SegmentColumn, SliceSums
 from detnewton.numerics.summation import compute_exact_dot
 from detnewton.numerics.whitening import PRODUCT_ROUNDING
@@ -46,17 +46,14 @@ class SampleSlice(RowSlice):
 
         blocks, selected_chances = [part.block for part in parts], select_values(chances)
         factors = np.divide(1, selected_chances, out=np.zeros_like(selected_chances), where=selected_chances > 0)
-        tiles = _gather_tiles([block.tiles for block in blocks], blocks[0].positions, rows)
-        padded_count = tiles.shape[0] * tiles.shape[2]
+        tile_row_count = max(len(factors) // (_MIN_TILE_COUNT * ROW_GROUP_SIZE), 1) * ROW_GROUP_SIZE
+        sample = copy_cells(blocks, rows, min(tile_row_count, blocks[0].tiles.tile_row_count))
+        padded_count = sample.tiles.row_count
         held_out_weights = factors * select_values(list(map(expand_held_out_weights, blocks)))
         super().__init__(
             replace(
-                blocks[0],
+                sample,
                 row_count=len(factors),
-                tiles=tiles,
-                error_tiles=_gather_tiles([block.error_tiles for block in blocks], blocks[0].error_positions, rows),
-                positions=np.arange(len(blocks[0].positions)),
-                error_positions=np.arange(len(blocks[0].error_positions)),
                 labels=pad_labels(select_values([block.labels for block in blocks]), padded_count),
                 weights=pad_rows(factors * select_values([b.weights for b in blocks]), padded_count, np.float64),
                 offsets=pad_rows(select_values([block.offsets for block in blocks]), padded_count, np.float64),
@@ -148,17 +145,3 @@ def expand_held_out_weights(block: RowBlock) -> np.ndarray:
 def get_probabilities(block: RowBlock) -> np.ndarray:
     """Return the probability with which each padded row is in `block`."""
     return np.asarray(1 / block.get_multiplicities(np.arange(len(block.weights))))
-
-
-def _gather_tiles(sources: list[np.ndarray], positions: np.ndarray, rows: list[np.ndarray]) -> np.ndarray:
-    """Return tiles of the `rows` of each of `sources`, with the columns at `positions`."""
-    row_count, source_row_count = max(sum(map(len, rows)), 1), sources[0].shape[2]
-    column_count = round_up(len(positions), COLUMN_GROUP_SIZE)
-    tile_row_count = min(max(row_count // (_MIN_TILE_COUNT * ROW_GROUP_SIZE), 1) * ROW_GROUP_SIZE, source_row_count)
-    tiles = allocate_aligned((math.ceil(row_count / tile_row_count), column_count, tile_row_count), np.float32)
-    start = 0
-    for source, indices in zip(sources, rows, strict=True):
-        source_tiles, source_rows = np.divmod(indices, source_row_count)
-        target_tiles, target_rows = np.divmod(np.arange(start, start := start + len(indices)), tile_row_count)
-        tiles[target_tiles, : len(positions), target_rows] = source[source_tiles, :, source_rows].take(positions, 1)
-    return tiles

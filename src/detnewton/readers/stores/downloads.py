@@ -49,7 +49,7 @@ class _Download:
         self.start = self._position = start
         self.stop = self._awaited_position = stop
         if memory and stop - start > _MAX_POOLED_BYTES:
-            self._buffer = memory.allocate_tiles((1, 1, (stop - start) // 4 + 1)).ravel().view(np.uint8)
+            self._buffer = memory.allocate_bytes(stop - start)
         else:
             self._buffer = allocate_buffer(stop - start)
         self._condition = threading.Condition()
