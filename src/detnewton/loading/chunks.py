@@ -1,52 +1,34 @@
-"""Loading of one chunk: consecutive rows of a split, from one file or from several small ones.
-
-The labels, weights and offsets are read first. Then threads decode ranges of columns and store each column straight
-into the tiles, so no file is ever in memory as a whole. The page decoder takes the Parquet columns that it can. Arrow
-reads all others, and is the only source of error messages.
-"""
+"""A chunk: consecutive rows of a split, from one file or from several small ones. `chunk_loader.py` loads it."""
 
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 
 import numpy as np
 import xxhash
 
-from detnewton.errors import InputError
 from detnewton.formats.conventions import Convention
 from detnewton.formats.splits import SplitSize, SplitSummary
 from detnewton.loading.column_plans import ColumnPlan
 from detnewton.model.id_types import StoredIdColumn
-from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.ids.block import IdBlock
-from detnewton.numerics.layout import ValueType
-from detnewton.numerics.native import call_kernel
-from detnewton.numerics.parallel import map_in_threads
-from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, RowRoles, hash_values
+from detnewton.numerics.row_block import RowRoles, hash_values
 from detnewton.numerics.sampling import sample_rows
 from detnewton.numerics.split_rows import SegmentColumn, SplitRows
-from detnewton.numerics.stored_columns import StoredColumns
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.objective.corrections import Correction
 from detnewton.readers import cells
 from detnewton.readers.errors import translate_read_errors
-from detnewton.readers.parquet.kernels.fields import SCRATCH_BYTES, STACK_SHAPE, Job
 from detnewton.readers.roles import RoleReader
 from detnewton.readers.segment_columns import join_segment_parts, read_segment_parts
 from detnewton.readers.selection import select_span
-from detnewton.readers.table_file import BATCH_ROW_COUNT, RowSpan
+from detnewton.readers.table_file import RowSpan
 from detnewton.row_filter.tree import RowFilter
 
-_TASK_BYTES = 15 * 2**20
-"""Of loaded rows. A thread reads about as much of the file at once."""
-_READ_AHEAD_TASK_BYTES = _TASK_BYTES // 4
-"""Where small reads cost no more than large ones, small buffers save page faults."""
-_BATCH_CELL_COUNT = 2**19
-"""Of float64 values. The page decoder takes twice as many float32 ones."""
 THREAD_BUFFER_BYTES = 32 * 2**20
-"""What a decoding thread holds: a task's column chunks, a page, a dictionary, and a batch with its rounding errors."""
+"""What a decoding thread holds: a task's column chunks, a page, a dictionary, and a decoded column."""
 _SHORT_CHUNK_ROW_COUNT = 2**18
 _LONG_CHUNK_ROW_BYTES = 96
 """For each row beyond the former: copies of the label, the weight and the offset, and two threads' columns."""
@@ -93,6 +75,7 @@ class Segment:
 
     def read_roles(self) -> tuple[np.ndarray, ...]:
         """Return the labels, the weights, the offsets, which rows are held out, and which are selected."""
+        self.span.retain_rows(self.rows)
         with translate_read_errors(self.context):
             roles = self.roles.read_columns(self.span)
             is_held_out = sample_rows(self.rows.start, len(self.rows), self.holdout_fraction, self.holdout_seed)
@@ -248,119 +231,3 @@ class ChunkRoles:
             gate_hash=digest.intdigest(),
             uncovered_id_columns=self.uncovered_id_columns,
         )
-
-
-class ChunkLoader:
-    """Decodes the features of a chunk."""
-
-    def __init__(self, chunk: Chunk, roles: RowRoles | None, memory: TileMemory) -> None:
-        """Without `roles`, the columns are for several models, so an invalid one is omitted and raises no error."""
-        self._chunk, self._is_shared = chunk, roles is None
-        self._segments, self._plan, self._row_count = chunk.segments, chunk.segments[0].plan, chunk.row_count
-        if roles is None:
-            zeros = np.zeros(self._row_count, bool)
-            roles = RowRoles(zeros, ~zeros, zeros, zeros)
-        self.builder = RowBlockBuilder(chunk.first_row, len(self._plan.feature_names), roles, memory)
-        self._private_columns = {index for segment in chunk.segments for index in segment.plan.absent_indexes}
-        """Those that may not have the file's value in every row."""
-        self._batch_size = max(_BATCH_CELL_COUNT // self._row_count, 1)
-        self._jobs, self._job_bounds = self._plan_jobs()
-
-    def load_columns(
-        self, thread_count: int, report_progress: Callable[[float], None], encoding: object
-    ) -> StoredColumns:
-        columns = np.array([*self._plan.indexes.values(), *self._plan.absent_indexes], np.int64)
-        pages = self._segments[0].span.pages if len(self._segments) == 1 else None
-        has_read_ahead = pages is not None and pages.layout.file.is_local and pages.layout.file.has_read_ahead
-        task_bytes = _READ_AHEAD_TASK_BYTES if has_read_ahead else _TASK_BYTES
-        is_decodable = self._jobs[:, :, Job.IS_DECODED].min(axis=0) > 0
-        # The page decoder reads whole column chunks, also for a part of a row group.
-        read_byte_count = int(self._jobs[:, is_decodable, Job.BYTE_COUNT].sum())
-        task_count = math.ceil(max(self._row_count * self._plan.row_byte_count, read_byte_count) / task_bytes)
-        thread_count = min(thread_count, max(thread_count * BATCH_ROW_COUNT // self._row_count, 2))
-        task_count = min(max(task_count, min(thread_count, len(columns) // self._batch_size)), len(columns)) or 1
-
-        def store_columns(task: np.ndarray) -> None:
-            stored = self._store_from_pages(task[is_decodable[task]]) if is_decodable[task].any() else set()
-            if remaining := [column for column in task.tolist() if column not in stored]:
-                self._store_valid_columns(remaining)
-            report_progress(len(task) / (len(columns) or 1))
-
-        for segment in self._segments:
-            segment.span.retain_rows(segment.rows)
-        list(map_in_threads(store_columns, np.array_split(columns, task_count), min(thread_count, task_count)))
-        for segment in self._segments:
-            segment.span.retain_rows(range(0))
-        indexes = self._plan.indexes
-        self._private_columns.update(self.builder.list_private_columns())
-        if self._private_columns:
-            indexes = {name: index for name, index in indexes.items() if index not in self._private_columns}
-        hashes, conventions = self.builder.get_column_hashes().copy(), self._chunk.collect_conventions()
-        return StoredColumns(self.builder.finish_block(), indexes, hashes, encoding, conventions)
-
-    def _plan_jobs(self) -> tuple[np.ndarray, list[int]]:
-        """Return the jobs by row group and by feature, with targets relative to a column, and each segment's first."""
-        parts = []
-        for segment in self._segments:
-            if segment.span.pages is None or not self._plan.feature_names:
-                return np.zeros((1, len(self._plan.feature_names), len(Job)), np.int64), []
-            with translate_read_errors(segment.context):
-                parts.append(segment.span.pages.plan_jobs(segment.plan.flat_names, segment.rows))
-        jobs = np.concatenate(parts)
-        jobs[:, :, Job.IS_DECODED] &= jobs[:, :, Job.BYTE_COUNT] <= _TASK_BYTES  # Arrow streams larger column chunks.
-        row_counts = jobs[:, :1, Job.STOP_ROW] - jobs[:, :1, Job.START_ROW]
-        jobs[:, :, Job.ITEM_SIZE] = item_sizes = np.max([segment.plan.item_sizes for segment in self._segments], axis=0)
-        jobs[:, :, Job.TARGET_ADDRESS] = (row_counts.cumsum(axis=0) - row_counts) * item_sizes
-        return jobs, [0, *itertools.accumulate(map(len, parts))]
-
-    def _store_from_pages(self, columns: np.ndarray) -> set[int]:
-        """Return the columns that were decoded and are valid."""
-        jobs, buffers, stored = self._jobs[:, columns], [], set()
-        for segment, (start, stop) in zip(self._segments, itertools.pairwise(self._job_bounds), strict=True):
-            assert segment.span.pages is not None
-            with translate_read_errors(segment.context):
-                buffers += segment.span.pages.read_chunks(jobs[start:stop])
-        item_size = int(jobs[0, :, Job.ITEM_SIZE].max())
-        batch_size, column_bytes = (
-            max(8 * _BATCH_CELL_COUNT // item_size // self._row_count, 1),
-            item_size * self._row_count,
-        )
-        scratch, values = allocate_buffer(SCRATCH_BYTES), allocate_buffer(column_bytes * batch_size)
-        addresses = values.ctypes.data + np.arange(len(columns)) % batch_size * column_bytes
-        jobs[:, :, Job.TARGET_ADDRESS] += addresses
-        value_types = np.where(jobs[0, :, Job.ITEM_SIZE] == 4, ValueType.FLOAT32, ValueType.FLOAT64)
-        sources = np.column_stack([addresses, value_types, columns])
-        jobs, stack = jobs.transpose(1, 0, 2).copy(), np.empty(STACK_SHAPE, np.int64)
-        for start in range(0, len(columns), batch_size):
-            batch = slice(start, start + batch_size)
-            call_kernel("decode_chunks", jobs[batch].reshape(-1, len(Job)), scratch, stack)
-            if len(decoded := sources[batch][jobs[batch, :, Job.IS_DECODED].all(axis=1)]):
-                stored |= set(decoded[:, 2].tolist()).difference(self.builder.store_addresses(decoded))
-        return stored
-
-    def _store_valid_columns(self, columns: list[int]) -> None:
-        if self._segments[0].span.selection:
-            self._private_columns.update(columns)
-        try:
-            self._store_from_arrow(columns)
-        except InputError:
-            if not self._is_shared:
-                raise
-            if len(columns) > 1:
-                for column in columns:
-                    self._store_valid_columns([column])
-            else:
-                self._private_columns.update(columns)
-                self.builder.store_columns(columns, [np.zeros(self._row_count, np.float32)])
-
-    def _store_from_arrow(self, columns: list[int]) -> None:
-        parts = [segment.read_features(columns) for segment in self._segments]
-        arrays = parts[0] if len(parts) == 1 else map(np.concatenate, zip(*map(list, parts), strict=True))
-        for start in range(0, len(columns), self._batch_size):
-            batch = columns[start : start + self._batch_size]
-            try:
-                self.builder.store_columns(batch, list(itertools.islice(arrays, len(batch))))
-            except InvalidValueError:
-                for segment in self._segments:
-                    list(segment.read_features(batch, is_checked=True))
-                raise

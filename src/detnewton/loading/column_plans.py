@@ -1,6 +1,7 @@
 """Finds which columns of a file provide the features, once for all files with the same schema."""
 
 import threading
+from collections import defaultdict
 from collections.abc import Hashable
 from dataclasses import dataclass, field
 from functools import lru_cache
@@ -25,13 +26,13 @@ from detnewton.readers.columns import (
 )
 from detnewton.readers.file_context import TEXT_TYPES
 from detnewton.readers.id_columns import find_uncovered_id_columns
+from detnewton.readers.parquet.pages import FLAT_TYPES
 from detnewton.readers.tables import TableFile
 
 _FACTORIZED_CELL_BYTES = 128
 """While a categorical column is decoded: its text, a hash table, and several arrays of indices."""
 _FLAT_ID_TYPES = {*TEXT_TYPES, pa.int32(), pa.int64()}
 _EXACT_TYPES = {pa.float32(), pa.bool_(), pa.int8(), pa.uint8(), pa.int16(), pa.uint16()}
-_FLAT_TYPES = {*_EXACT_TYPES, pa.float64(), pa.int32(), pa.int64()}
 _MAX_PLAN_COUNT = 256
 """For one schema: those of every concurrent retrain."""
 _PLAN_LOCK = threading.Lock()
@@ -53,9 +54,13 @@ class ColumnPlan:
     """The value of each encoded feature where its column is absent."""
     allows_missing: bool
     flat_names: list[str | None]
-    """For each feature, the numeric column whose finite values it has unchanged, if the page decoder knows its type."""
-    item_sizes: np.ndarray
-    """For each feature, the bytes of the float that holds it exactly."""
+    """For each feature, the stored numeric column whose values it has, if the page decoder knows its type."""
+    vector_elements: dict[str, np.ndarray]
+    """By stored vector column: a row for each numeric feature, with its index and the index of its element."""
+    indicator_indexes: np.ndarray
+    """For each numeric feature, the index of the feature that marks its missing values. Otherwise -1."""
+    fill_values: np.ndarray
+    """For each feature that has such an indicator, what replaces a missing value. Otherwise 0."""
     row_byte_count: int
     """About what a loaded row takes, if every column that may have rounding errors does."""
     buffer_row_byte_count: int
@@ -106,6 +111,43 @@ def _get_plan_cache(_schema_key: Hashable) -> dict[object, ColumnPlan]:
     return {}
 
 
+def _locate_numbers(
+    table: TableFile, types: dict[str, pa.DataType], indexes: dict[str, int]
+) -> tuple[dict[int, str], dict[str, np.ndarray]]:
+    """Return the flat column of each feature that has one, and `ColumnPlan.vector_elements`.
+
+    `indexes` has the feature of each numeric column of `table`.
+    """
+    elements = {
+        f"{name}[{index}]": (name, index) for name, length in table.vector_lengths.items() for index in range(length)
+    }
+    flat_names, vector_elements = {}, defaultdict(list)
+    for name, index in indexes.items():
+        if name in elements:
+            vector_name, element_index = elements[name]
+            vector_elements[vector_name].append((index, element_index))
+        elif types[name] in FLAT_TYPES:
+            flat_names[index] = name
+    return flat_names, {name: np.array(pairs) for name, pairs in vector_elements.items()}
+
+
+def _plan_indicators(indexes: dict[str, int], encoding: Encoding | None) -> tuple[np.ndarray, np.ndarray]:
+    """Return `ColumnPlan.indicator_indexes` and `ColumnPlan.fill_values`. `indexes` has every feature."""
+    indicator_indexes, fill_values = np.full(len(indexes), -1), np.zeros(len(indexes))
+    for column in encoding.columns if encoding and encoding.allows_missing else ():
+        if column.categories is None and column.has_indicator:
+            index, indicator_index = (indexes[feature.name] for feature in column.list_features())
+            indicator_indexes[index], fill_values[index] = indicator_index, column.origin or 0.0
+    return indicator_indexes, fill_values
+
+
+def _count_vector_bytes(table: TableFile, name: str) -> int:
+    """Return the memory of one decoded vector. All of its elements are decoded, and a sparse one has indices too."""
+    data_type = table.vector_types[name]
+    element_bytes = 12 if pa.types.is_struct(data_type) else 4 if data_type.value_type == pa.float32() else 8
+    return element_bytes * table.vector_lengths[name]
+
+
 def _plan_columns(
     schema: Schema, settings: DataSettings, feature_names: tuple[str, ...], encoding: Encoding | None
 ) -> ColumnPlan:
@@ -152,12 +194,15 @@ def _plan_columns(
             )
     except InputError as error:
         mismatch = str(error)
-    flat_names = {
-        inputs[name]: name for name in inputs if types[name] in _FLAT_TYPES and inputs[name] not in categorical_names
+    numeric_indexes = {
+        name: indexes[features[inputs[name]][0]] for name in inputs if inputs[name] not in categorical_names
     }
+    flat_names, vector_elements = _locate_numbers(table, types, numeric_indexes)
+    indicator_indexes, fill_values = _plan_indicators(requested, encoding)
     wide_names = {inputs[name] for name in inputs if types[name] not in _EXACT_TYPES}
-    # Rounding errors are copied when the chunk is complete, and decoded vectors and categories are kept until then.
-    buffer_row_byte_count = (12 if table.vector_types else 4) * len(wide_names) + 8 * len(categorical_names)
+    # Decoded vectors and categories are kept until the chunk is complete.
+    vector_names = {name.rpartition("[")[0] for name in inputs} & table.vector_lengths.keys()
+    buffer_row_byte_count = sum(_count_vector_bytes(table, name) for name in vector_names) + 8 * len(categorical_names)
     buffer_row_byte_count += _FACTORIZED_CELL_BYTES * bool(categorical_names or segment_names or id_names)
     buffer_row_byte_count += 16 * sum(len(field.columns) > 1 for field in id_fields)
     field_names = [
@@ -172,8 +217,10 @@ def _plan_columns(
         segment_names=segment_names,
         indexes=indexes,
         absent_indexes=absent_indexes,
-        flat_names=list(map(flat_names.get, feature_names)),
-        item_sizes=np.array([8 if name in wide_names else 4 for name in feature_names]),
+        flat_names=list(map(flat_names.get, range(len(feature_names)))),
+        vector_elements=vector_elements,
+        indicator_indexes=indicator_indexes,
+        fill_values=fill_values,
         row_byte_count=count_row_bytes(len(feature_names) + len(wide_names) + len(id_fields)) + len(segment_names),
         buffer_row_byte_count=buffer_row_byte_count,
         mismatch=mismatch,

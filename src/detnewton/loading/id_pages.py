@@ -12,7 +12,8 @@ from detnewton.model.ids.identities import IDENTITY_RULES
 from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.native import call_kernel
 from detnewton.readers.errors import translate_read_errors
-from detnewton.readers.parquet.kernels.fields import SCRATCH_BYTES, Job, PhysicalType
+from detnewton.readers.parquet.kernels.fields import Job, PhysicalType
+from detnewton.readers.parquet.workspace import allocate_workspace
 
 _READ_BYTES = 8 * 2**20
 """The most that a thread reads at once. Arrow streams a larger column."""
@@ -36,10 +37,10 @@ def decode_id_columns(chunk: Chunk, columns: Sequence[IdColumn]) -> Iterator[tup
             return
         names = [segment.plan.flat_id_names.get(item.name) if item.edges is None else None for item in columns]
         with translate_read_errors(segment.context):
-            parts.append(segment.span.pages.plan_jobs(names, segment.rows, allows_nulls=True))
+            parts.append(segment.span.pages.plan_jobs(names, segment.rows))
     jobs, bounds = np.concatenate(parts), list(pairwise([0, *accumulate(map(len, parts))]))
     sizes, row_count = jobs[:, :, Job.BYTE_COUNT].sum(axis=0), chunk.row_count
-    is_supported = jobs[:, :, Job.IS_DECODED].all(axis=0) & (sizes <= _READ_BYTES)
+    is_supported = jobs[:, :, Job.IS_SUPPORTED].all(axis=0) & (sizes <= _READ_BYTES)
     is_supported &= (jobs[:, 0, Job.STOP_ROW] - jobs[:, 0, Job.START_ROW]).sum() == row_count
     keeps_text = np.array([IDENTITY_RULES[column.id_type].keeps_regular_text for column in columns])
     is_supported &= keeps_text | (jobs[:, :, Job.PHYSICAL_TYPE] != PhysicalType.BYTE_ARRAY).all(axis=0)
@@ -64,11 +65,11 @@ def _group_columns(indices: list[int], sizes: list[int]) -> list[list[int]]:
 
 def _decode_jobs(jobs: np.ndarray, row_count: int) -> Iterator[DecodedIds | None]:
     """`jobs` are by row group and by column, and each column has `row_count` selected rows."""
-    value_count = min(int(jobs[:, :, Job.ROW_COUNT].max()) + 1, _MAX_PAGE_VALUE_COUNT)
-    key_start, scratch_start = SCRATCH_BYTES // 2, SCRATCH_BYTES // 2 + 8 * (2 * row_count + 1)
-    page, keys, scratch = np.split(allocate_buffer(scratch_start + 32 * value_count), [key_start, scratch_start])
+    value_count = min(int(jobs[:, :, Job.ENTRY_COUNT].max()) + 1, _MAX_PAGE_VALUE_COUNT)
+    workspace, key_bytes = allocate_workspace(jobs), 8 * (2 * row_count + 1)
+    keys, scratch = np.split(allocate_buffer(key_bytes + 32 * value_count), [key_bytes])
     keys, scratch, key_count = keys.view(np.uint64), scratch.view(np.uint64).reshape(4, -1), np.empty(1, np.int64)
     for column_jobs in jobs.transpose(1, 0, 2).copy():
         indices = np.empty(row_count, np.uint32)
-        call_kernel("decode_id_chunks", column_jobs, page, scratch, keys, indices, key_count)
+        call_kernel("decode_id_chunks", column_jobs, workspace, scratch, keys, indices, key_count)
         yield DecodedIds(keys[: key_count[0]], indices) if key_count[0] else None

@@ -12,6 +12,8 @@ import pyarrow as pa
 
 from detnewton.errors import CellError, InputError
 from detnewton.model.vectors import VectorColumn
+from detnewton.numerics.tile_memory import TileMemory
+from detnewton.readers.parquet.vectors import VectorMatrix, decode_vectors
 from detnewton.readers.rounded_integers import find_element_bounds
 from detnewton.readers.table_file import RowSpan, TableFile
 
@@ -37,10 +39,14 @@ def expand_vectors(table: TableFile, lengths: dict[str, int]) -> TableFile:
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
         stored_names = dict.fromkeys(elements[name][0] if name in elements else name for name in names)
         for span in table.read_spans(list(stored_names)):
-            reader = _ElementReader(span, elements, lengths)
+            reader = _ElementReader(span, elements, lengths, vector_types)
             get_bounds = partial(get_element_bounds, reader)
             yield replace(
-                span, read_columns=reader.read_columns, retain_rows=reader.retain_rows, get_element_bounds=get_bounds
+                span,
+                read_columns=reader.read_columns,
+                retain_rows=reader.retain_rows,
+                decode_matrix=reader.decode_matrix,
+                get_element_bounds=get_bounds,
             )
 
     schema = pa.schema(fields, table.schema.metadata)
@@ -49,20 +55,44 @@ def expand_vectors(table: TableFile, lengths: dict[str, int]) -> TableFile:
 
 
 class _ElementReader:
-    """Decodes each vector column of a span once, however many threads read its elements."""
+    """Decodes each vector column of a span once, however many threads read its elements.
 
-    def __init__(self, span: RowSpan, elements: dict[str, tuple[str, int]], lengths: dict[str, int]) -> None:
+    The page decoder takes the Parquet columns that it can. Arrow reads all others, and is the source of error messages.
+    """
+
+    def __init__(
+        self,
+        span: RowSpan,
+        elements: dict[str, tuple[str, int]],
+        lengths: dict[str, int],
+        types: dict[str, pa.DataType],
+    ) -> None:
         self._span = span
         self._elements = elements
         self._lengths = lengths
+        self._types = types
         self._locks = {name: threading.Lock() for name in lengths}
-        self.retain_rows(range(span.first_row, span.first_row + span.row_count))
+        self._rows = range(span.first_row, span.first_row + span.row_count)
+        self._matrices: dict[str, VectorMatrix | None] = {}
+        """None for a column that the page decoder has refused."""
+        self._vectors: dict[str, tuple[int, list[VectorColumn]]] = {}
+        """The number of skipped rows, and the batches of Arrow that follow them."""
+        self.element_bounds: dict[str, list[Decimal]] = defaultdict(list)
 
     def retain_rows(self, rows: range) -> None:
-        self._rows = rows
-        self._vectors: dict[str, tuple[int, list[VectorColumn]]] = {}
-        """The number of skipped rows, and the batches that follow them."""
-        self.element_bounds: dict[str, list[Decimal]] = defaultdict(list)
+        if rows != self._rows:
+            self._rows = rows
+            for cache in self._matrices, self._vectors, self.element_bounds:
+                cache.clear()
+
+    def decode_matrix(self, name: str, memory: TileMemory) -> VectorMatrix | None:
+        if self._span.pages is None:
+            return None
+        with self._locks[name]:
+            if name not in self._matrices:
+                data_type, length = self._types[name], self._lengths[name]
+                self._matrices[name] = decode_vectors(self._span.pages, name, data_type, length, self._rows, memory)
+            return self._matrices[name]
 
     def read_columns(self, names: list[str]) -> Iterator[pa.ChunkedArray]:
         stored_columns = self._span.read_columns([name for name in names if name not in self._elements])
@@ -74,11 +104,18 @@ class _ElementReader:
                 yield next(stored_columns)
 
     def _get_element(self, name: str, index: int) -> pa.ChunkedArray:
-        with self._locks[name]:
-            if name not in self._vectors:
-                self._vectors[name] = self._decode_vectors(name)
-        skipped_count, batches = self._vectors[name]
-        chunks = [chunk for batch in batches for chunk in batch[index].chunks]
+        if matrix := self.decode_matrix(name, TileMemory()):
+            values = matrix.elements[index]
+            validity = pa.py_buffer(np.packbits(~matrix.is_null, bitorder="little")) if matrix.is_null.any() else None
+            buffers = [validity, pa.py_buffer(values)]
+            chunks = [pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), buffers)]
+            skipped_count = self._rows.start - self._span.first_row
+        else:
+            with self._locks[name]:
+                if name not in self._vectors:
+                    self._vectors[name] = self._decode_vectors(name)
+            skipped_count, batches = self._vectors[name]
+            chunks = [chunk for batch in batches for chunk in batch[index].chunks]
         if skipped_count:  # The caller slices these rows off, so their pages are never touched.
             padding = pa.py_buffer(np.empty(skipped_count))
             chunks.insert(0, pa.Array.from_buffers(chunks[0].type, skipped_count, [None, padding]))

@@ -6,6 +6,7 @@ import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -14,14 +15,21 @@ import pyarrow.parquet as pq
 
 from detnewton.model.struct_fields import FieldPath, get_column
 from detnewton.numerics.buffers import allocate_buffer
+from detnewton.numerics.layout import ValueType
 from detnewton.numerics.native import call_kernel
-from detnewton.readers.parquet.kernels.fields import ABSENT, SCRATCH_BYTES, STACK_SHAPE, Codec, Job, encode_path
+from detnewton.readers.parquet.kernels.fields import ABSENT, PADDING_BYTES, STACK_SHAPE, Codec, Job, encode_path
 from detnewton.readers.parquet.span_input import SpanInput
+from detnewton.readers.parquet.workspace import allocate_workspace
 from detnewton.readers.stores.data_file import DataFile
 from detnewton.readers.stores.downloads import ByteRange
 
-_SCHEMA_ELEMENT, _SCHEMA_FIELDS = (2,), [(1,), (3,), (5,)]
-"""Thrift field ids: `type`, `repetition_type` and `num_children`."""
+FLAT_TYPES = {
+    *(pa.bool_(), pa.float32(), pa.float64()),
+    *(pa.int8(), pa.int16(), pa.int32(), pa.int64(), pa.uint8(), pa.uint16(), pa.uint32(), pa.uint64()),
+}
+"""The Arrow types of the numbers that the page decoder reads."""
+_SCHEMA_ELEMENT, _SCHEMA_FIELDS = (2,), [(1,), (3,), (5,), (6,), (10, 10, 2)]
+"""Thrift field ids: `type`, `repetition_type`, `num_children`, `converted_type`, and an integer type's `isSigned`."""
 _CHUNK_METADATA, _CHUNK_FIELDS = (4, 1, 3), [(1,), (4,), (5,), (6,), (7,), (9,), (11,), (12, 3)]
 """`type`, `codec`, `num_values`, both total sizes, the data and dictionary page offsets, and `null_count`."""
 _PAGE_FIELDS = [(1,), (2,), (3,), (5, 1), (8, 1)]
@@ -30,7 +38,9 @@ _MIN_CHUNK_METADATA_BYTES = 8
 _PARSED_CHUNK_BYTES = 1500
 """Measured: what Arrow's metadata and the page decoder's jobs take for each column chunk of a file."""
 _DICTIONARY_PAGE = 2
-_OPTIONAL = 1
+_REQUIRED, _OPTIONAL, _REPEATED = range(3)
+_UNSIGNED_TYPES = range(11, 15)
+"""The converted types from UINT_8 to UINT_64."""
 _TRAILER_BYTES = 8
 _MAX_GAP_BYTES = 2**16
 """Reading such a gap costs less than another read."""
@@ -70,19 +80,22 @@ class ParquetLayout:
     _jobs: np.ndarray | None = None
     _uncompressed_sizes: np.ndarray | None = None
     _null_counts: np.ndarray | None = None
+    _repetitions: np.ndarray | None = None
+
+    @cached_property
+    def row_counts(self) -> np.ndarray:
+        """Of each row group."""
+        return np.array([self.metadata.row_group(index).num_rows for index in range(self.metadata.num_row_groups)])
 
     def get_jobs(self) -> np.ndarray:
-        """Return a `Job` for each row group and leaf column, with a file offset as its source.
-
-        `IS_DECODED` is 0 if the footer already shows that the kernel would refuse it, whatever its nulls.
-        """
+        """Return a `Job` for each row group and leaf column, with a file offset as its source."""
         if self._jobs is None:
             self._jobs = self._build_jobs()
         return self._jobs
 
     def get_chunk_sizes(self, row_groups: Sequence[int], leaf: int) -> tuple[np.ndarray, np.ndarray]:
         """Return the value counts and the uncompressed sizes of a column's chunks, as floats. Unknown ones are 0."""
-        row_counts = self.get_jobs()[row_groups, leaf, Job.ROW_COUNT].astype(float)
+        row_counts = self.get_jobs()[row_groups, leaf, Job.ENTRY_COUNT].astype(float)
         sizes = 0 * row_counts if self._uncompressed_sizes is None else self._uncompressed_sizes[row_groups, leaf]
         return np.maximum(row_counts, 0), np.maximum(sizes, 0.0)
 
@@ -90,6 +103,11 @@ class ParquetLayout:
         """Return whether the footer counts a null, by row group and by leaf."""
         shape = self.get_jobs().shape[:2]
         return (np.zeros(shape) if self._null_counts is None else self._null_counts)[row_groups][:, leaves] > 0
+
+    def is_optional_leaf(self, leaf: int) -> bool:
+        """Return whether the leaf itself may be null. Call it only for a leaf with a supported job."""
+        assert self._repetitions is not None
+        return bool(self._repetitions[leaf] == _OPTIONAL)
 
     def list_chunk_ranges(self, row_groups: list[int], names: list[str]) -> list[ByteRange]:
         """Return the ranges that Arrow reads for the columns `names` of `row_groups`, in sorted order."""
@@ -177,20 +195,30 @@ class ParquetLayout:
         shape = metadata.num_row_groups, metadata.num_columns
         jobs = np.zeros((*shape, len(Job)), np.int64)
         elements = _read_records(footer, _SCHEMA_ELEMENT, _SCHEMA_FIELDS, 1 + 8 * metadata.num_columns)
-        types, repetitions, _ = elements[(elements[:, 0] != ABSENT) & (elements[:, 2] <= 0)].T
+        leaves = elements[(elements[:, 0] != ABSENT) & (elements[:, 2] <= 0)]
+        types, repetitions, _, converted_types, is_signed = leaves.T
+        self._repetitions = repetitions
         chunks = _read_records(footer, _CHUNK_METADATA, _CHUNK_FIELDS, shape[0] * shape[1])
         if len(types) != shape[1] or len(chunks) != shape[0] * shape[1]:
             return jobs
         chunk_types, *values, self._null_counts = chunks.T.reshape(-1, *shape)
-        codecs, row_counts, self._uncompressed_sizes, sizes, data_offsets, dictionary_offsets = values
+        codecs, entry_counts, self._uncompressed_sizes, sizes, data_offsets, dictionary_offsets = values
         starts = np.minimum(np.where(dictionary_offsets > 0, dictionary_offsets, data_offsets), data_offsets)
         fields = jobs.transpose(2, 0, 1)
-        fields[[Job.SOURCE_ADDRESS, Job.BYTE_COUNT, Job.CODEC, Job.ROW_COUNT]] = starts, sizes, codecs, row_counts
-        fields[Job.PHYSICAL_TYPE], fields[Job.MAX_DEFINITION_LEVEL] = types, repetitions == _OPTIONAL
-        if self.field_paths:
-            fields[Job.MAX_DEFINITION_LEVEL] = [column.max_definition_level for column in metadata.schema]
-        is_supported = ((codecs == Codec.SNAPPY) | (codecs == Codec.UNCOMPRESSED)) & (chunk_types == types)
-        fields[Job.IS_DECODED] = is_supported & (starts > 0) & (sizes > 0) & (starts + sizes <= self.file.size)
+        fields[[Job.SOURCE_ADDRESS, Job.BYTE_COUNT, Job.CODEC, Job.ENTRY_COUNT]] = starts, sizes, codecs, entry_counts
+        fields[Job.PHYSICAL_TYPE], fields[Job.CONVERTED_TYPE] = types, converted_types
+        if len(elements) == 1 + len(leaves):
+            fields[Job.MAX_DEFINITION_LEVEL] = repetitions != _REQUIRED
+            fields[Job.MAX_REPETITION_LEVEL] = repetitions == _REPEATED
+        else:
+            levels = [(column.max_definition_level, column.max_repetition_level) for column in metadata.schema]
+            fields[Job.MAX_DEFINITION_LEVEL], fields[Job.MAX_REPETITION_LEVEL] = np.transpose(levels)
+        # The kernels take an integer's range from its converted type, which writers state beside the logical type.
+        is_unsigned = (converted_types >= _UNSIGNED_TYPES.start) & (converted_types < _UNSIGNED_TYPES.stop)
+        is_supported = (chunk_types == types) & (is_unsigned | (is_signed != 0)) & (repetitions >= _REQUIRED)
+        is_supported &= (codecs == Codec.UNCOMPRESSED) | (codecs == Codec.SNAPPY) | (codecs == Codec.ZSTANDARD)
+        is_supported &= (starts > 0) & (sizes > 0) & (sizes <= self.file.size - starts) & (repetitions <= _REPEATED)
+        fields[Job.IS_SUPPORTED] = is_supported
         return jobs
 
 
@@ -208,23 +236,40 @@ class SpanPages:
     def list_chunk_ranges(self) -> list[ByteRange]:
         return self.layout.list_chunk_ranges(self.row_groups, self.names)
 
-    def plan_jobs(self, names: Sequence[str | None], rows: range, *, allows_nulls: bool = False) -> np.ndarray:
-        """Return the jobs that decode `rows`, by row group and by name. The name None has `IS_DECODED` 0."""
+    def plan_jobs(self, names: Sequence[str | None], rows: range) -> np.ndarray:
+        """Return the jobs that decode `rows` of flat columns, by row group and by name. None is not supported."""
         leaves = np.array([-1 if name is None else self.layout.leaf_indexes.get(name, [-1])[0] for name in names])
-        row_counts = np.array([[self.layout.metadata.row_group(index).num_rows] for index in self.row_groups])
-        first_rows = self.first_row + row_counts.cumsum(axis=0) - row_counts
-        jobs = self.layout.get_jobs()[self.row_groups][:, leaves]
-        jobs[:, :, Job.IS_DECODED] &= (
-            (leaves >= 0) & (jobs[:, :, Job.ROW_COUNT] == row_counts) & (row_counts.min() >= 0)
-        )
-        if not allows_nulls:
-            jobs[:, :, Job.IS_DECODED] &= ~self.layout.find_null_chunks(self.row_groups, leaves)
-        jobs[:, :, Job.START_ROW] = np.maximum(rows.start - first_rows, 0)
-        jobs[:, :, Job.STOP_ROW] = np.minimum(rows.stop - first_rows, row_counts)
-        return np.asarray(jobs[jobs[:, 0, Job.START_ROW] < jobs[:, 0, Job.STOP_ROW]])
+        jobs = self.plan_leaf_jobs(leaves, rows)
+        has_entry_per_row = jobs[:, :, Job.ENTRY_COUNT] == self.list_row_counts(rows)[:, None]
+        jobs[:, :, Job.IS_SUPPORTED] &= (leaves >= 0) & has_entry_per_row & (jobs[:, :, Job.MAX_REPETITION_LEVEL] == 0)
+        return jobs
+
+    def plan_leaf_jobs(self, leaves: np.ndarray, rows: range) -> np.ndarray:
+        """Return the jobs that decode `rows`, by row group and by leaf column."""
+        row_groups, start_rows, stop_rows = self._locate_rows(rows)
+        jobs = self.layout.get_jobs()[row_groups[:, None], leaves]
+        jobs[:, :, Job.IS_SUPPORTED] &= self.layout.row_counts.min() >= 0
+        jobs[:, :, Job.START_ROW], jobs[:, :, Job.STOP_ROW] = start_rows[:, None], stop_rows[:, None]
+        return np.asarray(jobs)
+
+    def list_row_counts(self, rows: range) -> np.ndarray:
+        """Return the total row count of each row group that has some of `rows`."""
+        return np.asarray(self.layout.row_counts[self._locate_rows(rows)[0]])
+
+    def _locate_rows(self, rows: range) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        """Return the row groups that have some of `rows`, and the start and the stop of those rows within each."""
+        row_groups = np.array(self.row_groups)
+        row_counts = self.layout.row_counts[row_groups]
+        first_rows = self.first_row + row_counts.cumsum() - row_counts
+        start_rows, stop_rows = np.maximum(rows.start - first_rows, 0), np.minimum(rows.stop - first_rows, row_counts)
+        is_used = start_rows < stop_rows
+        return row_groups[is_used], start_rows[is_used], stop_rows[is_used]
 
     def read_chunks(self, jobs: np.ndarray) -> list[pa.Buffer]:
         """Replace the file offsets in `jobs` by addresses, which are valid as long as the returned buffers."""
+        if len(self.layout.tail) == self.layout.file.size:
+            jobs[:, :, Job.SOURCE_ADDRESS] += (content := pa.py_buffer(self.layout.tail)).address
+            return [content]
         offsets = jobs[:, :, Job.SOURCE_ADDRESS]
         order = offsets.argsort(axis=None)
         starts = offsets.ravel()[order]
@@ -238,28 +283,36 @@ class SpanPages:
         return buffers
 
     def decode_columns(self, names: list[str], rows: range, dtype: np.dtype) -> Iterator[tuple[str, np.ndarray]]:
-        """Yield those of the stored columns `names` that the page decoder accepts. Each array is valid until the next.
+        """Yield those of the stored columns `names` that the page decoder accepts, as `decode_jobs` does.
 
-        `dtype` is a float type that holds their values exactly.
+        Their types must be among `FLAT_TYPES`.
         """
-        if not names:
-            return
-        jobs, batch_size = self.plan_jobs(names, rows), max(_DECODED_CELL_COUNT // len(rows), 1)
-        row_counts = jobs[:, :1, Job.STOP_ROW] - jobs[:, :1, Job.START_ROW]
-        jobs[:, :, Job.ITEM_SIZE] = dtype.itemsize
-        jobs[:, :, Job.TARGET_ADDRESS] = (row_counts.cumsum(axis=0) - row_counts) * dtype.itemsize
+        if names:
+            for index, values in self.decode_jobs(self.plan_jobs(names, rows), len(rows), dtype):
+                yield names[index], values
+
+    def decode_jobs(self, jobs: np.ndarray, row_count: int, dtype: np.dtype) -> Iterator[tuple[int, np.ndarray]]:
+        """Yield the index and the values of each flat column of `jobs` that the float type `dtype` holds exactly.
+
+        A null is NaN. Each array is valid until the next is requested.
+        """
+        batch_size, value_type = max(_DECODED_CELL_COUNT // row_count, 1), ValueType[dtype.name.upper()]
+        batch_size = min(batch_size, jobs.shape[1])
         is_small = batch_size * jobs[:, :, Job.BYTE_COUNT].sum(axis=0) <= _LARGE_CHUNK_BYTES
-        columns = np.flatnonzero(jobs[:, :, Job.IS_DECODED].all(axis=0) & is_small)
-        values = allocate_buffer(batch_size * len(rows) * dtype.itemsize).view(dtype).reshape(batch_size, -1)
-        scratch, stack = allocate_buffer(SCRATCH_BYTES), np.empty(STACK_SHAPE, np.int64)
+        columns = np.flatnonzero(jobs[:, :, Job.IS_SUPPORTED].all(axis=0) & is_small)
+        # A column that needs float64 in place of float32 also overwrites the next one, which is decoded later.
+        buffer = allocate_buffer(((batch_size - 1) * dtype.itemsize + 8) * row_count + PADDING_BYTES)
+        values = buffer[: batch_size * row_count * dtype.itemsize].view(dtype).reshape(batch_size, row_count)
+        targets = values.ctypes.data + np.arange(batch_size) * row_count * dtype.itemsize
+        workspace, is_null = allocate_workspace(jobs), np.empty(row_count, np.uint8)
         for start in range(0, len(columns), batch_size):
-            batch_jobs = jobs.take(batch := columns[start : start + batch_size], axis=1)
-            batch_jobs[:, :, Job.TARGET_ADDRESS] += values.ctypes.data + np.arange(len(batch)) * values.strides[0]
+            batch = columns[start : start + batch_size]
+            batch_jobs, value_types = jobs.transpose(1, 0, 2).take(batch, axis=0), np.full(len(batch), value_type.value)
             buffers = self.read_chunks(batch_jobs)
-            call_kernel("decode_chunks", batch_jobs.reshape(-1, len(Job)), scratch, stack)
+            call_kernel("decode_columns", batch_jobs, workspace, targets, value_types, is_null)
             del buffers
-            for index in np.flatnonzero(batch_jobs[:, :, Job.IS_DECODED].all(axis=0)):
-                yield names[batch[index]], values[index]
+            for index in np.flatnonzero(value_types == value_type):
+                yield int(batch[index]), values[index]
 
     def read_batches(self, name: str, row_count: int) -> Iterator[pa.Array]:
         """Yield a column in batches of `row_count` rows, without holding its whole chunk."""

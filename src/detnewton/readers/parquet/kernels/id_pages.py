@@ -10,66 +10,69 @@ from numba import carray
 from detnewton.numerics.ids.hash_kernels import hash_integer, hash_text
 from detnewton.numerics.jit.intrinsics import cast_address
 from detnewton.numerics.jit.kernels import compile_kernel
-from detnewton.numerics.jit.memory_access import copy_bytes, load_byte, load_item, load_value
-from detnewton.readers.parquet.kernels.checksum import EXTRA_SCRATCH_BYTES
-from detnewton.readers.parquet.kernels.fields import STACK_SHAPE, Job, PageEncoding, PhysicalType
-from detnewton.readers.parquet.kernels.pages import HEADER_FIELD_COUNT, fill_values, read_page_header, unpack_page
-
-_PARSER_BYTES = 8 * (HEADER_FIELD_COUNT + STACK_SHAPE[0] * STACK_SHAPE[1])
+from detnewton.numerics.jit.memory_access import copy_bytes, load_item, load_value
+from detnewton.readers.parquet.kernels.fields import BATCH_SIZE, REFUSED, Job, PhysicalType, Region, State
+from detnewton.readers.parquet.kernels.pages import (
+    get_address,
+    is_plain_page,
+    open_page,
+    read_levels,
+    read_page_header,
+    start_codes,
+)
+from detnewton.readers.parquet.kernels.runs import read_runs
+from detnewton.readers.parquet.kernels.values import look_up_codes
 
 
 @compile_kernel()
 def decode_id_chunks(
-    jobs: np.ndarray, page: np.ndarray, scratch: np.ndarray, keys: np.ndarray, indices: np.ndarray, count: np.ndarray
+    jobs: np.ndarray,
+    workspace: np.ndarray,
+    scratch: np.ndarray,
+    keys: np.ndarray,
+    indices: np.ndarray,
+    count: np.ndarray,
 ) -> None:
     """Decode the consecutive rows of `jobs`, so that row `i` has `keys[indices[i]]`. Only `keys[0]` is `NULL_KEY`.
 
     `count` receives the number of keys, at most `2 * len(indices) + 1`, or 0 if a chunk is refused.
-    `scratch` has 4 rows, whose length is at least 2 and limits the values of a page.
+    `scratch` has 4 rows, whose length limits the values of a page.
     """
     key_count, row, keys[0] = np.int64(1), 0, 0
     for k in range(len(jobs)):
         if key_count:
-            key_count = _decode_chunk(jobs[k], page, scratch, keys, key_count, indices[row:])  # type: ignore[arg-type, assignment]
+            key_count = _decode_chunk(jobs[k], workspace, scratch, keys, key_count, indices[row:])  # type: ignore[arg-type, assignment]
         row += jobs[k, Job.STOP_ROW.value] - jobs[k, Job.START_ROW.value]
     count[0] = key_count
 
 
 @compile_kernel()
 def _decode_chunk(
-    job: np.ndarray, page_buffer: np.ndarray, scratch: np.ndarray, keys: np.ndarray, key_count: int, indices: np.ndarray
+    job: np.ndarray, workspace: np.ndarray, scratch: np.ndarray, keys: np.ndarray, key_count: int, indices: np.ndarray
 ) -> int:
-    parser = np.int64(page_buffer.ctypes.data)
-    page, capacity = parser + _PARSER_BYTES, len(page_buffer) - _PARSER_BYTES - EXTRA_SCRATCH_BYTES
-    headers = carray(cast_address(parser), (1, HEADER_FIELD_COUNT), np.int64)
-    stack = carray(cast_address(parser + 8 * HEADER_FIELD_COUNT), STACK_SHAPE, np.int64)
     words = carray(cast_address(np.int64(scratch[2].ctypes.data)), (4, scratch.shape[1]), np.uint32)
     sequence, dictionary_indices, levels, codes = words[0], words[1], words[2], words[3]
-    address, sequence[0], sequence[1] = job[Job.SOURCE_ADDRESS.value], 0, 1
+    address = job[Job.SOURCE_ADDRESS.value]
     end, row, dictionary_count = address + job[Job.BYTE_COUNT.value], 0, 0
     selected_count, is_lazy = job[Job.STOP_ROW.value] - job[Job.START_ROW.value], True
-    while row < job[Job.ROW_COUNT.value]:
-        is_dictionary, count, encoding, body, address = read_page_header(address, end, capacity, headers, stack)
+    while row < job[Job.ENTRY_COUNT.value]:
+        is_dictionary, count, body, address = read_page_header(workspace, address, end)
         if address > end or not 0 <= count <= scratch.shape[1] or (is_dictionary and (row > 0 or dictionary_count > 0)):
             return 0
         start, stop = max(job[Job.START_ROW.value] - row, 0), min(job[Job.STOP_ROW.value] - row, count)
         target, row = row + start - job[Job.START_ROW.value], row + (0 if is_dictionary else count)
         if start >= stop and not is_dictionary:
             continue
-        level_start, level_end, values, page_end = unpack_page(job, headers[0], body, page)  # type: ignore[arg-type]
-        if values > page_end or job[Job.MAX_DEFINITION_LEVEL.value] > 1:
+        max_level = 0 if is_dictionary else job[Job.MAX_DEFINITION_LEVEL.value]
+        if not (open_page(job, workspace, body) and _decode_levels(workspace, max_level, levels[:count])):
             return 0
-        levels[:count] = 1
-        if level_start and not _decode_runs(level_start, level_end, 1, sequence[:2], levels[:count]):
-            return 0
-        value_count = _count_values(levels, count)
-        is_plain = encoding == PageEncoding.PLAIN.value
+        values, page_end = workspace[State.VALUE_START.value], workspace[State.VALUE_END.value]
+        value_count, is_plain = _count_values(levels, count), is_plain_page(workspace, is_dictionary)
         if is_dictionary:
-            is_plain |= encoding == PageEncoding.PLAIN_DICTIONARY.value
             if not (is_plain and _hash_values(job[Job.PHYSICAL_TYPE.value], values, page_end, scratch[0][:count])):
                 return 0
             # A slice of the rows uses few entries, so each is appended at its first use.
-            dictionary_count, is_lazy = count, not count <= job[Job.ROW_COUNT.value] == selected_count
+            dictionary_count, is_lazy = count, not count <= job[Job.ENTRY_COUNT.value] == selected_count
             for index in range(count):
                 sequence[index], dictionary_indices[index] = index, 0
             if not is_lazy:
@@ -80,9 +83,9 @@ def _decode_chunk(
             if not _hash_values(job[Job.PHYSICAL_TYPE.value], values, page_end, scratch[1][:value_count]):
                 return 0
             key_count = _append_keys(scratch[1][first:last], codes[first:last], keys, key_count)
-        elif encoding in (PageEncoding.PLAIN_DICTIONARY.value, PageEncoding.RLE_DICTIONARY.value):
+        elif start_codes(workspace, np.int64(4)):  # type: ignore[arg-type]
             entries = (sequence if is_lazy else dictionary_indices)[:dictionary_count]
-            if not _decode_runs(values + 1, page_end, load_byte(values), entries, codes[:value_count]):
+            if not _decode_codes(workspace, entries, codes[:value_count]):
                 return 0
             if is_lazy:
                 key_count = _append_used_keys(scratch[0], dictionary_indices, codes[first:last], keys, key_count)
@@ -92,13 +95,32 @@ def _decode_chunk(
             copy_bytes(indices[target:].ctypes.data, codes[first:].ctypes.data, 4 * (stop - start))
         else:
             _insert_nulls(codes[first:], levels[start:stop], indices[target:])
-    return key_count if address == end and row == job[Job.ROW_COUNT.value] else 0
+    return key_count if address == end and row == job[Job.ENTRY_COUNT.value] else 0
 
 
 @compile_kernel()
-def _decode_runs(address: int, end: int, bit_width: int, entries: np.ndarray, values: np.ndarray) -> bool:
-    page = np.int64(0), np.bool_(False), np.int64(bit_width), address, end, np.int64(0), len(values)
-    return bit_width <= 32 and fill_values(page, entries, values)  # type: ignore[arg-type]
+def _decode_levels(workspace: np.ndarray, max_level: int, is_defined: np.ndarray) -> bool:
+    reader = get_address(workspace, Region.DEFINITION_READER.value)
+    levels = get_address(workspace, Region.DEFINITION_LEVELS.value)
+    for start in range(0, len(is_defined), BATCH_SIZE):
+        batch = is_defined[start : start + BATCH_SIZE]
+        if read_levels(reader, levels, len(batch), max_level) == REFUSED:
+            return False
+        for i in range(len(batch)):
+            batch[i] = (load_item(levels, i, np.uint8) == max_level) | (max_level == 0)
+    return True
+
+
+@compile_kernel()
+def _decode_codes(workspace: np.ndarray, entries: np.ndarray, values: np.ndarray) -> bool:
+    """Write the uint32 `entries` of the open page's codes to `values`."""
+    reader, codes = get_address(workspace, Region.CODE_READER.value), get_address(workspace, Region.CODES.value)
+    for start in range(0, len(values), BATCH_SIZE):
+        batch = carray(cast_address(codes), min(len(values) - start, BATCH_SIZE), np.uint32)
+        source, target = np.int64(entries.ctypes.data), np.int64(values.ctypes.data) + 4 * start
+        if not (read_runs(reader, codes, len(batch)) and look_up_codes(batch, source, len(entries), 4, target)):  # type: ignore[arg-type]
+            return False
+    return True
 
 
 @compile_kernel()

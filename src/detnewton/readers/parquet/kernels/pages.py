@@ -1,7 +1,7 @@
-"""Decodes flat numeric column chunks that have no null.
+"""Reads one Parquet page: its header, and then its levels and values in batches.
 
-Every length and index in the input is checked. A chunk with anything invalid or unsupported is left undecoded, and
-Arrow then reads it or explains its defect.
+Every length and index in the input is checked. A chunk with anything invalid or unsupported is refused, and Arrow then
+reads it or explains its defect. `fields.State` and `fields.Region` describe the `workspace` that the functions share.
 """
 
 import numpy as np
@@ -9,253 +9,279 @@ from numba import carray
 
 from detnewton.numerics.jit.intrinsics import cast_address
 from detnewton.numerics.jit.kernels import compile_kernel
-from detnewton.numerics.jit.memory_access import (
-    copy_bytes,
-    load_byte,
-    load_item,
-    load_value,
-    read_varint,
-    store_value,
-)
+from detnewton.numerics.jit.memory_access import copy_bytes, load_byte, load_value
+from detnewton.numerics.layout import ValueType
 from detnewton.readers.parquet.kernels.checksum import EXTRA_SCRATCH_BYTES, compute_crc32
-from detnewton.readers.parquet.kernels.fields import ABSENT, Codec, Job, PageEncoding, PhysicalType, encode_path
+from detnewton.readers.parquet.kernels.fields import (
+    ABSENT,
+    PADDING_BYTES,
+    REFUSED,
+    STACK_SHAPE,
+    Codec,
+    Job,
+    PageEncoding,
+    PhysicalType,
+    Region,
+    State,
+    encode_path,
+)
+from detnewton.readers.parquet.kernels.intrinsics import decompress_zstandard
+from detnewton.readers.parquet.kernels.runs import get_item_size, read_runs, start_bits, start_runs
 from detnewton.readers.parquet.kernels.snappy import decompress_snappy
 from detnewton.readers.parquet.kernels.thrift import read_records
+from detnewton.readers.parquet.kernels.values import (
+    find_narrowest_type,
+    get_value_size,
+    look_up_codes,
+    narrow_values,
+    store_number,
+    widen_values,
+)
 
 _DATA_PAGE, _DICTIONARY_PAGE, _DATA_PAGE_V2 = 0, 2, 3
-_HEADER_FIELDS = [
-    (1,),
-    (2,),
-    (3,),
-    (4,),
-    (5, 3),
-    (8, 5),
-    (8, 6),
-    (8, 7),
-    (5, 1),
-    (5, 2),
-    (7, 1),
-    (7, 2),
-    (8, 1),
-    (8, 4),
-]
-HEADER_FIELD_COUNT = len(_HEADER_FIELDS)
-_HEADER_PATHS = np.array([encode_path(*field_ids) for field_ids in _HEADER_FIELDS])
-_TYPE, _SIZE, _STORED_SIZE, _CRC, _LEVEL_ENCODING, _LEVEL_BYTES, _REPETITION_BYTES, _IS_COMPRESSED, _COUNTS = range(9)
-"""From `_COUNTS` on, each page type has its value count and its encoding."""
-_MAX_EXACT_INTEGER = 2**53
-_MAX_PAGE_VALUE_COUNT = 2**31
+_HEADER_FIELDS = [(1,), (2,), (3,), (4,), (5, 3), (5, 4), (8, 5), (8, 6), (8, 7)]
+_TYPE, _SIZE, _STORED_SIZE, _CRC, _DEFINITION_ENCODING, _REPETITION_ENCODING = range(6)
+_DEFINITION_BYTES, _REPETITION_BYTES, _IS_COMPRESSED, _COUNTS = range(6, 10)
+_COUNT_FIELDS = [(5, 1), (5, 2), (7, 1), (7, 2), (8, 1), (8, 4)]
+"""From `_COUNTS` on, each page type has its entry count and its encoding."""
+_HEADER_PATHS = np.array([encode_path(*field_ids) for field_ids in _HEADER_FIELDS + _COUNT_FIELDS])
+_MAX_PAGE_BYTES = Region.DICTIONARY - Region.PAGE - EXTRA_SCRATCH_BYTES
+_MAX_DICTIONARY_BYTES = Region.END - Region.DICTIONARY - PADDING_BYTES
+_MAX_PAGE_ENTRY_COUNT = 2**31
+_MAX_LEVEL = 255
 
 
 @compile_kernel()
-def decode_chunks(jobs: np.ndarray, scratch: np.ndarray, stack: np.ndarray) -> None:
-    """Decode the rows from `START_ROW` to `STOP_ROW` of each job, and set its `IS_DECODED`."""
-    page, capacity = np.int64(scratch.ctypes.data), len(scratch) // 2 - EXTRA_SCRATCH_BYTES
-    dictionary = page + len(scratch) // 2
-    headers = carray(cast_address(dictionary + capacity), (1, HEADER_FIELD_COUNT), np.int64)
-    for k in range(len(jobs)):
-        jobs[k, Job.IS_DECODED.value] = _decode_chunk(jobs[k], page, dictionary, capacity, headers, stack)  # type: ignore[arg-type]
+def get_address(workspace: np.ndarray, region: int) -> int:
+    return np.int64(workspace.ctypes.data) + region  # type: ignore[return-value]
 
 
 @compile_kernel()
-def _decode_chunk(
-    job: np.ndarray, page: int, dictionary: int, capacity: int, headers: np.ndarray, stack: np.ndarray
-) -> bool:
-    address, header, item_size = job[Job.SOURCE_ADDRESS.value], headers[0], job[Job.ITEM_SIZE.value]
-    end, row, dictionary_count = address + job[Job.BYTE_COUNT.value], 0, 0
-    start_row, stop_row = job[Job.START_ROW.value], job[Job.STOP_ROW.value]
-    max_level = job[Job.MAX_DEFINITION_LEVEL.value]
-    # No checksum covers a header, and a wrong count shifts all later rows. Only the counts' total reveals that.
-    while row < job[Job.ROW_COUNT.value]:
-        is_dictionary, count, encoding, body, address = read_page_header(address, end, capacity, headers, stack)
-        if address > end:
-            return False
-        if is_dictionary:
-            is_plain = encoding in (PageEncoding.PLAIN.value, PageEncoding.PLAIN_DICTIONARY.value)
-            if row or dictionary_count or not is_plain or not 0 < count <= capacity // item_size:
-                return False
-            start, stop, target, encoding, dictionary_count = 0, count, dictionary, PageEncoding.PLAIN.value, count
-        else:
-            if not 0 <= count <= min(job[Job.ROW_COUNT.value] - row, _MAX_PAGE_VALUE_COUNT):
-                return False
-            start, stop = max(start_row - row, 0), min(stop_row - row, count)
-            target, row = job[Job.TARGET_ADDRESS.value] + (row + start - start_row) * item_size, row + count
-        if start < stop:
-            levels, levels_end, values, page_end = unpack_page(job, header, body, page)
-            if values > page_end or (levels and not _are_all_defined(levels, levels_end, count, max_level)):
-                return False
-            if not _decode_values(
-                job, encoding, values, page_end, start, stop, count, target, dictionary, dictionary_count
-            ):
-                return False
-    return bool(address == end)
+def _get_headers(workspace: np.ndarray) -> np.ndarray:
+    return carray(cast_address(get_address(workspace, Region.HEADER.value)), (1, len(_HEADER_PATHS)), np.int64)  # type: ignore[no-any-return]
 
 
 @compile_kernel()
-def read_page_header(
-    address: int, end: int, capacity: int, headers: np.ndarray, stack: np.ndarray
-) -> tuple[bool, int, int, int, int]:
-    """Return whether it is a dictionary, its value count, its encoding, and its body's range, past `end` if invalid."""
+def read_page_header(workspace: np.ndarray, address: int, end: int) -> tuple[bool, int, int, int]:
+    """Return whether the page is a dictionary, its entry count, and the start and the end of its body.
+
+    The body ends after `end` if the page is truncated. It ends twice as far as `end` if the header is invalid.
+    """
+    headers = _get_headers(workspace)
+    stack = carray(cast_address(get_address(workspace, Region.THRIFT_STACK.value)), STACK_SHAPE, np.int64)
     header_count, body = read_records(address, end, np.int64(0), _HEADER_PATHS, stack, headers)  # type: ignore[arg-type]
     header = headers[0]
-    is_known = header_count == 1 and header[_TYPE] in (_DATA_PAGE, _DICTIONARY_PAGE, _DATA_PAGE_V2)
-    if not (is_known and 0 <= header[_STORED_SIZE] <= min(end - body, capacity) and 0 <= header[_SIZE] <= capacity):
-        return False, 0, 0, end, end + 1
-    index = _COUNTS + 2 * max(header[_TYPE] - 1, 0)
-    return header[_TYPE] == _DICTIONARY_PAGE, header[index], header[index + 1], body, body + header[_STORED_SIZE]
+    if header_count == 1 and header[_TYPE] in (_DATA_PAGE, _DICTIONARY_PAGE, _DATA_PAGE_V2):
+        index = _COUNTS + 2 * max(header[_TYPE] - 1, 0)
+        count, workspace[State.ENCODING.value] = header[index], header[index + 1]
+        has_valid_sizes = 0 <= header[_STORED_SIZE] <= _MAX_PAGE_BYTES and 0 <= header[_SIZE] <= _MAX_PAGE_BYTES
+        if has_valid_sizes and 0 <= count < _MAX_PAGE_ENTRY_COUNT:
+            return header[_TYPE] == _DICTIONARY_PAGE, count, body, body + header[_STORED_SIZE]
+    return False, 0, end, end + (end - address) + 1
 
 
 @compile_kernel()
-def unpack_page(job: np.ndarray, header: np.ndarray, body: int, page: int) -> tuple[int, int, int, int]:
-    """Verify and decompress `body` into `page`. Return the ranges of its definition levels and of its values.
+def open_page(job: np.ndarray, workspace: np.ndarray, body: int) -> bool:
+    """Verify and decompress the page whose header was read last, and start reading its levels.
 
-    The values of an invalid page start after their end.
+    It sets `State.VALUE_START` and `State.VALUE_END`.
     """
+    header, page = _get_headers(workspace)[0], get_address(workspace, Region.PAGE.value)
     size, stored_size, is_v2 = header[_SIZE], header[_STORED_SIZE], header[_TYPE] == _DATA_PAGE_V2
     if header[_CRC] != ABSENT and compute_crc32(body, stored_size, page) != header[_CRC] & 0xFFFFFFFF:
-        return 0, 0, 1, 0
-    levels, level_bytes = body, header[_LEVEL_BYTES] if is_v2 else 0
-    if not 0 <= level_bytes <= min(size, stored_size) or (is_v2 and header[_REPETITION_BYTES]):
-        return 0, 0, 1, 0
-    values, end = page, page + size - level_bytes
-    if job[Job.CODEC.value] == Codec.SNAPPY.value and not (is_v2 and header[_IS_COMPRESSED] == 0):
-        if not decompress_snappy(body + level_bytes, body + stored_size, page, size - level_bytes):
-            return 0, 0, 1, 0
-    elif size == stored_size:
-        copy_bytes(page, body + level_bytes, size - level_bytes)
-    else:
-        return 0, 0, 1, 0
-    if header[_TYPE] == _DICTIONARY_PAGE or not job[Job.MAX_DEFINITION_LEVEL.value]:
-        return 0, 0, values, end
-    if not is_v2:
-        levels, level_bytes = page + 4, load_value(page, np.int64) & 0xFFFFFFFF
-        values = levels + level_bytes if header[_LEVEL_ENCODING] == PageEncoding.RLE.value else end + 1
-    return levels, levels + level_bytes, values, end
-
-
-@compile_kernel()
-def _are_all_defined(address: int, end: int, count: int, max_level: int) -> bool:
-    """Return whether the first `count` definition levels equal `max_level`, which must be below 256."""
-    bit_width, packed_levels = 1, 0
-    while max_level >> bit_width:
-        bit_width += 1
-    for index in range(16 // bit_width + 1):
-        packed_levels |= max_level << index * bit_width
-    while count > 0:
-        is_packed, run_count, run, address = _read_run(address, end, bit_width)
-        if address > end:
+        return False
+    level_bytes, codec = 0, job[Job.CODEC.value]
+    if is_v2:  # Its levels are not compressed.
+        if not (0 <= header[_REPETITION_BYTES] <= size and 0 <= header[_DEFINITION_BYTES] <= size):
             return False
-        bit_count = min(run_count, count) * bit_width if is_packed else 0
-        for k in range((bit_count + 7) // 8):
-            if (load_byte(run + k) ^ packed_levels >> 8 * k % bit_width) & (1 << min(bit_count - 8 * k, 8)) - 1:
+        level_bytes = header[_REPETITION_BYTES] + header[_DEFINITION_BYTES]
+        if level_bytes > min(size, stored_size):
+            return False
+        copy_bytes(page, body, level_bytes)
+        if header[_IS_COMPRESSED] == 0 or level_bytes == stored_size:
+            codec = Codec.UNCOMPRESSED.value
+    if not _decompress(workspace, codec, body + level_bytes, body + stored_size, page + level_bytes, page + size):
+        return False
+    address, end = page, page + size
+    for index in range(0 if header[_TYPE] == _DICTIONARY_PAGE else 2):  # The repetition levels come first.
+        max_level = job[Job.MAX_REPETITION_LEVEL.value - index]
+        byte_count = header[_REPETITION_BYTES - index] if is_v2 else 0
+        if max_level and not is_v2:
+            if header[_REPETITION_ENCODING - index] != PageEncoding.RLE.value:
                 return False
-        if not is_packed and load_byte(run) != max_level:
+            byte_count, address = load_value(address, np.int64) & 0xFFFFFFFF, address + 4
+        if byte_count > end - address or max_level > _MAX_LEVEL:
             return False
-        count -= run_count
+        reader = get_address(workspace, Region.DEFINITION_READER.value if index else Region.REPETITION_READER.value)
+        start_runs(reader, address, address + byte_count, _count_bits(max_level), np.int64(1))  # type: ignore[arg-type]
+        address += byte_count
+    workspace[State.VALUE_START.value], workspace[State.VALUE_END.value] = address, end
     return True
 
 
 @compile_kernel()
-def _read_run(address: int, end: int, bit_width: int) -> tuple[bool, int, int, int]:
-    """Return whether the run is bit-packed, its value count, its start, and its end, which is past `end` if invalid."""
-    header, run = read_varint(address, end)
-    count, is_packed = header >> 1, header & 1 == 1
-    if not 0 < count < _MAX_PAGE_VALUE_COUNT // 8:
-        return False, 0, run, end + 1
-    if is_packed:
-        return True, 8 * count, run, run + count * bit_width
-    return False, count, run, run + (bit_width + 7) // 8
+def _decompress(workspace: np.ndarray, codec: int, source: int, source_end: int, target: int, target_end: int) -> bool:
+    byte_count = target_end - target
+    if codec == Codec.SNAPPY.value:
+        return decompress_snappy(source, source_end, target, byte_count)
+    if codec == Codec.ZSTANDARD.value:
+        function, context = workspace[State.ZSTANDARD_FUNCTION.value], workspace[State.ZSTANDARD_CONTEXT.value]
+        if not context:
+            return False
+        return bool(
+            decompress_zstandard(function, context, target, byte_count, source, source_end - source) == byte_count
+        )
+    if byte_count != source_end - source:
+        return False
+    copy_bytes(target, source, byte_count)
+    return True
 
 
 @compile_kernel()
-def _decode_values(
-    job: np.ndarray,
-    encoding: int,
-    address: int,
-    end: int,
-    start: int,
-    stop: int,
-    count: int,
-    target: int,
-    dictionary: int,
-    dictionary_count: int,
-) -> bool:
-    """Write the page's values from index `start` to `stop` to `target`, and check that it has `count`."""
-    physical_type, is_plain = job[Job.PHYSICAL_TYPE.value], encoding == PageEncoding.PLAIN.value
-    bit_width, is_wide = 1, job[Job.ITEM_SIZE.value] == 8
+def _count_bits(value: int) -> int:
+    bit_count = 0
+    while value >> bit_count:
+        bit_count += 1
+    return bit_count
+
+
+@compile_kernel()
+def read_levels(reader: int, target: int, count: int, max_level: int) -> int:
+    """Write the next `count` levels to `target` as bytes. Return how many equal `max_level`, or `REFUSED`.
+
+    `count` is at most `BATCH_SIZE`. A column whose `max_level` is 0 stores no levels, and nothing is written.
+    """
+    if not max_level:
+        return count
+    if not read_runs(reader, target, count):
+        return REFUSED
+    levels, expected = carray(cast_address(target), count, np.uint8), np.uint8(max_level)
+    total, highest = np.uint16(0), np.uint8(0)  # Narrow accumulators give the loop more lanes.
+    for i in range(count):
+        total = np.uint16(total + np.uint16(levels[i] == expected))
+        highest = max(highest, levels[i])
+    return np.int64(total) if highest <= expected else REFUSED  # type: ignore[return-value]
+
+
+@compile_kernel()
+def is_plain_page(workspace: np.ndarray, is_dictionary: bool) -> bool:
+    encoding = workspace[State.ENCODING.value]
+    return bool(
+        encoding == PageEncoding.PLAIN.value or (is_dictionary and encoding == PageEncoding.PLAIN_DICTIONARY.value)
+    )
+
+
+@compile_kernel()
+def start_codes(workspace: np.ndarray, min_item_size: int) -> bool:
+    """Start `Region.CODE_READER` on the open data page. Return False unless that has dictionary codes."""
+    address, end = workspace[State.VALUE_START.value], workspace[State.VALUE_END.value]
+    bit_width = load_byte(address) if address < end else 0  # A page of nulls may omit it.
+    reader, item_size = get_address(workspace, Region.CODE_READER.value), 4 if bit_width > 8 else min_item_size
+    start_runs(reader, address + 1, end, bit_width, item_size)
+    encoding = workspace[State.ENCODING.value]
+    return bit_width <= 32 and encoding in (PageEncoding.PLAIN_DICTIONARY.value, PageEncoding.RLE_DICTIONARY.value)
+
+
+@compile_kernel()
+def start_values(job: np.ndarray, workspace: np.ndarray, is_dictionary: bool) -> bool:
+    """Prepare `read_values` for the open page of a numeric or boolean column. Return whether it is supported."""
+    address, end = workspace[State.VALUE_START.value], workspace[State.VALUE_END.value]
+    workspace[State.VALUE_COUNT.value] = 0
+    physical_type, is_plain = job[Job.PHYSICAL_TYPE.value], is_plain_page(workspace, is_dictionary)
     if physical_type == PhysicalType.BOOLEAN.value:
-        if dictionary_count or not (is_plain or encoding == PageEncoding.RLE.value):
-            return False
-        if not is_plain:
-            if not 0 <= load_value(address, np.int32) <= end - address - 4:
-                return False
-            address, end = address + 4, address + 4 + load_value(address, np.int32)
-        store_value(dictionary, np.float32(0))
-        store_value(dictionary + 4, np.float32(0 if is_wide else 1))
-        store_value(dictionary + 8, np.float64(1))
-        dictionary_count = 2
-    elif encoding in (PageEncoding.PLAIN_DICTIONARY.value, PageEncoding.RLE_DICTIONARY.value):
-        bit_width, address = load_byte(address), address + 1
-    elif is_plain:
-        bit_width = 32 if physical_type in (PhysicalType.INT32.value, PhysicalType.FLOAT.value) else 64
-    else:
-        return False
-    if (address + (count * bit_width + 7) // 8 != end) if is_plain else (bit_width > 32 or not dictionary_count):
-        return False
-    page = physical_type, is_plain, bit_width, address, end, start, count
-    if is_wide:
-        wide_entries = carray(cast_address(dictionary), dictionary_count, np.float64)
-        return fill_values(page, wide_entries, carray(cast_address(target), stop - start, np.float64))
-    entries = carray(cast_address(dictionary), dictionary_count, np.float32)
-    return fill_values(page, entries, carray(cast_address(target), stop - start, np.float32))
-
-
-@compile_kernel()
-def fill_values(page: tuple[int, bool, int, int, int, int, int], entries: np.ndarray, values: np.ndarray) -> bool:
-    physical_type, is_plain, bit_width, address, end, start, count = page
-    if is_plain and bit_width > 1:
-        return _convert_plain(physical_type, address + start * bit_width // 8, values)
-    position = -start
-    while position < count - start:
-        is_packed, run_count, run = True, count, address
-        if not is_plain:
-            is_packed, run_count, run, address = _read_run(address, end, bit_width)
-        if address > end:
-            return False
-        first, last = max(position, 0), min(position + run_count, len(values))
-        if is_packed:
-            bit, mask = (first - position) * bit_width, (1 << bit_width) - 1
-            for i in range(first, last):
-                index = load_value(run + (bit >> 3), np.int64) >> (bit & 7) & mask
-                if index >= len(entries):
-                    return False
-                values[np.uint64(i)], bit = entries[np.uint64(index)], bit + bit_width
+        reader, byte_count = get_address(workspace, Region.CODE_READER.value), load_value(address, np.int32)
+        if is_plain:
+            start_bits(reader, address, end)
+        elif workspace[State.ENCODING.value] == PageEncoding.RLE.value and 0 <= byte_count <= end - address - 4:
+            start_runs(reader, address + 4, address + 4 + byte_count, np.int64(1), np.int64(1))  # type: ignore[arg-type]
         else:
-            index = load_value(run, np.int64) & (1 << 8 * (address - run)) - 1
-            if index >= len(entries):
-                return False
-            value = entries[index]
-            for i in range(first, last):
-                values[np.uint64(i)] = value
-        position += run_count
-    return True
+            return False
+        return not is_dictionary
+    if not _get_plain_size(physical_type):
+        return False
+    if is_plain:
+        workspace[State.ENCODING.value] = PageEncoding.PLAIN.value
+        return True
+    return not is_dictionary and workspace[State.DICTIONARY_SIZE.value] >= 0 and start_codes(workspace, np.int64(1))  # type: ignore[arg-type]
 
 
 @compile_kernel()
-def _convert_plain(physical_type: int, address: int, values: np.ndarray) -> bool:
-    """Return False if `values` may not hold them exactly. A float32 target takes integers of up to 16 bits."""
-    is_exact = values.itemsize == 8 or physical_type in (PhysicalType.INT32.value, PhysicalType.FLOAT.value)
-    if physical_type == PhysicalType.INT32.value:
-        for i in range(len(values)):
-            values[i] = narrow = load_item(address, i, np.int32)
-            is_exact &= values.itemsize == 8 or -(2**15) <= narrow < 2**16
-    elif physical_type == PhysicalType.INT64.value:
-        for i in range(len(values)):
-            values[i] = integer = load_item(address, i, np.int64)
-            is_exact &= -_MAX_EXACT_INTEGER <= integer <= _MAX_EXACT_INTEGER
-    elif physical_type == PhysicalType.FLOAT.value and values.itemsize == 8:
-        for i in range(len(values)):
-            values[i] = load_item(address, i, np.float32)
-    else:
-        copy_bytes(values.ctypes.data, address, len(values) * values.itemsize)
-    return is_exact
+def _get_plain_size(physical_type: int) -> int:
+    """Return the bytes of a plain number, or 0 for another type."""
+    if physical_type in (PhysicalType.INT32.value, PhysicalType.FLOAT.value):
+        return 4
+    return 8 if physical_type in (PhysicalType.INT64.value, PhysicalType.DOUBLE.value) else 0
+
+
+@compile_kernel()
+def get_dictionary_target(workspace: np.ndarray, index: int, count: int, value_type: int) -> int:
+    """Return the address of a dictionary's entry `index`, or 0 unless the `count` entries from there on fit."""
+    offset = index * get_value_size(value_type)
+    return (
+        get_address(workspace, Region.DICTIONARY.value) + offset if offset + 8 * count <= _MAX_DICTIONARY_BYTES else 0
+    )
+
+
+@compile_kernel()
+def read_values(
+    job: np.ndarray, workspace: np.ndarray, count: int, target: int, value_type: int, may_widen: bool
+) -> int:
+    """Write the open page's next `count` values to `target`, or skip them if that is 0.
+
+    Return the narrowest type from `value_type` on that holds them, or `REFUSED`. If it is wider than `value_type`, the
+    values are written in that type if `may_widen` is set, and otherwise are lost. `count` is at most `BATCH_SIZE`.
+    """
+    physical_type, first_index = job[Job.PHYSICAL_TYPE.value], workspace[State.VALUE_COUNT.value]
+    workspace[State.VALUE_COUNT.value] += count
+    is_boolean = physical_type == PhysicalType.BOOLEAN.value
+    if is_boolean or workspace[State.ENCODING.value] != PageEncoding.PLAIN.value:
+        return value_type if _read_codes(workspace, is_boolean, count, target, value_type) else REFUSED
+    plain_size = _get_plain_size(physical_type)
+    source = workspace[State.VALUE_START.value] + first_index * plain_size
+    if source + count * plain_size > workspace[State.VALUE_END.value]:
+        return REFUSED
+    if not target:
+        return value_type
+    float_type, required_type = REFUSED, value_type
+    if physical_type in (PhysicalType.FLOAT.value, PhysicalType.DOUBLE.value):
+        float_type = ValueType.FLOAT32.value if plain_size == 4 else ValueType.FLOAT64.value
+        if _get_headers(workspace)[0, _TYPE] != _DICTIONARY_PAGE:  # The store kernel examines such values anyway.
+            required_type = max(value_type, float_type)
+    if required_type == float_type:
+        if may_widen or required_type == value_type:
+            copy_bytes(target, source, count * plain_size)
+        return required_type
+    doubles = carray(cast_address(get_address(workspace, Region.DOUBLES.value)), count, np.float64)
+    if not widen_values(job, source, doubles):
+        return REFUSED
+    if value_type != ValueType.FLOAT64.value:
+        required_type = max(value_type, find_narrowest_type(doubles))
+    if may_widen or required_type == value_type:
+        narrow_values(doubles, required_type, target)
+    return required_type
+
+
+@compile_kernel()
+def _read_codes(workspace: np.ndarray, is_boolean: bool, count: int, target: int, value_type: int) -> bool:
+    reader, codes = get_address(workspace, Region.CODE_READER.value), get_address(workspace, Region.CODES.value)
+    if not read_runs(reader, codes, count):
+        return False
+    if not target:
+        return True
+    dictionary, entry_count = get_address(workspace, Region.DICTIONARY.value), workspace[State.DICTIONARY_SIZE.value]
+    value_size = get_value_size(value_type)
+    if is_boolean:
+        entry_count = 2
+        for index in range(entry_count):
+            store_number(dictionary + index * value_size, value_type, np.float64(index))
+    if get_item_size(reader) == 1:
+        return look_up_codes(carray(cast_address(codes), count, np.uint8), dictionary, entry_count, value_size, target)
+    return look_up_codes(carray(cast_address(codes), count, np.uint32), dictionary, entry_count, value_size, target)
+
+
+@compile_kernel()
+def finish_values(job: np.ndarray, workspace: np.ndarray) -> bool:
+    """Return False if a plain page has more values than were read, which reveals a wrong count in its header."""
+    bit_count = workspace[State.VALUE_COUNT.value] * max(8 * _get_plain_size(job[Job.PHYSICAL_TYPE.value]), 1)
+    is_complete = workspace[State.VALUE_START.value] + (bit_count + 7) // 8 == workspace[State.VALUE_END.value]
+    return bool(is_complete or workspace[State.ENCODING.value] != PageEncoding.PLAIN.value)
