@@ -21,8 +21,10 @@ MAX_MARGIN = 600.0
 SKETCH_TAIL_SIZE = 4
 """The distinct values that a column sketch keeps at each end."""
 KERNEL_SIGNATURES = (
+    ("load_columns", "lld?lBBlB"),
     ("store_columns", "llB"),
-    ("decode_chunks", "lBl"),
+    ("decode_list_pages", "llBlllhBB"),
+    ("decode_columns", "llllB"),
     ("accumulate_gradients", "llBdddddf"),
     ("accumulate_gradients", "llddddddf"),
     ("accumulate_hessian", "llldddffddd"),

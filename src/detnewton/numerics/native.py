@@ -31,7 +31,8 @@ _SOURCE_MODULES = (
     ),
     *(f"numerics.jit.{name}" for name in ("store_intrinsics", "tile_intrinsics", "tile_kernels")),
     *(f"numerics.jit.{name}" for name in ("hessian_kernel", "kernels", "row_kernels", "sketch_kernel", "store_kernel")),
-    *(f"readers.parquet.kernels.{name}" for name in ("checksum", "fields", "pages", "snappy", "thrift")),
+    *(f"readers.parquet.kernels.{name}" for name in ("checksum", "columns", "fields", "lists", "loading", "pages")),
+    *(f"readers.parquet.kernels.{name}" for name in ("runs", "snappy", "thrift", "values", "intrinsics")),
 )
 _ENTRY_POINT_TYPE = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p)
 _CHECKSUM_BYTES = 32

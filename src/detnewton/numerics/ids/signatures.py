@@ -48,7 +48,7 @@ ID_KERNELS = {
         "merge_votes": "l1 i1 d1 i1 d1",
     },
     "numerics.ids.hash_kernels": {"hash_texts": "B1 l1 l1 L1 ?1", "hash_integers": "L1 l0 L1"},
-    "readers.parquet.kernels.id_pages": {"decode_id_chunks": "l2 B1 L2 L1 I1 l1", "expand_slots": "L1 I1 L1 I1 L1"},
+    "readers.parquet.kernels.id_pages": {"decode_id_chunks": "l2 l1 L2 L1 I1 l1", "expand_slots": "L1 I1 L1 I1 L1"},
     "numerics.ids.search_kernels": {"search_keys": "I1 l1 L1 L1 f1 L2 f2"},
     "numerics.ids.key_kernels": {
         "insert_keys": "L1 I1 L1 l1 I1",

@@ -21,7 +21,7 @@ from detnewton.numerics.jit import hessian_kernel, kernels, row_kernels, sketch_
 from detnewton.numerics.jit.compilation import create_target_machine
 from detnewton.numerics.jit.libraries import LIBRARIES
 from detnewton.numerics.layout import MAX_AXIS_COUNT
-from detnewton.readers.parquet.kernels import pages, thrift
+from detnewton.readers.parquet.kernels import columns, lists, loading, thrift
 
 _KERNELS: dict[str, tuple[Any, tuple[int, ...]]] = {
     "store_columns": (store_kernel.store_columns, (1, 2, 1)),
@@ -32,7 +32,9 @@ _KERNELS: dict[str, tuple[Any, tuple[int, ...]]] = {
     "copy_rows": (tile_kernels.copy_rows, (1, 1, 1, 1, 1, 0)),
     "widen_tiles": (tile_kernels.widen_tiles, (1, 1, 3)),
     "hash_values": (store_kernel.hash_values, (1, 0, 1)),
-    "decode_chunks": (pages.decode_chunks, (2, 1, 2)),
+    "load_columns": (loading.load_columns, (2, 3, 1, 1, 1, 1, 1, 1, 1)),
+    "decode_columns": (columns.decode_columns, (3, 1, 1, 1, 1)),
+    "decode_list_pages": (lists.decode_list_pages, (1, 1, 1, 1, 1, 1, 1, 2, 2)),
     "sketch_column": (sketch_kernel.sketch_column, (1, 1, 1, 1)),
     "read_footer": (thrift.read_footer, (1, 0, 1, 2, 2, 1)),
     "compute_curvatures": (row_kernels.compute_curvatures, (1, 1, 1)),
