@@ -43,7 +43,7 @@ def compare_cells(path):
         for start in span.first_row, span.first_row + span.row_count // 3:
             rows = range(start, span.first_row + span.row_count)
             for name, jobs in zip(names, span.pages.plan_jobs(names, rows).transpose(1, 0, 2), strict=True):
-                if jobs[:, Job.IS_DECODED].all() and (values := decode_column(content, jobs)) is not None:
+                if jobs[:, Job.IS_SUPPORTED].all() and (values := decode_column(content, jobs)) is not None:
                     assert_array_equal(values, table[name].to_numpy()[rows], name)
                     decoded_count += len(jobs)
     loaded = load_shard(path.parents[1], path.parent.name, DataSettings(exclude=("null_*",)), part_count=3)

@@ -46,16 +46,29 @@ def _read_features(block):
 
 
 def load_shard(
-    directory, shard="shard", settings=None, *, thread_count=2, part_count=1, max_chunk_bytes=10**9, memory=None
+    directory,
+    shard="shard",
+    settings=None,
+    *,
+    thread_count=2,
+    part_count=1,
+    max_chunk_bytes=10**9,
+    memory=None,
+    encoding=None,
 ):
-    """Load every part of every file of `shard`, with the features of its first file."""
+    """Load every part of every file of `shard`, with the features of `encoding`, or else of its first file."""
     files, settings = find_shard_files(str(directory), shard), settings or DataSettings()
-    loaded = LoadedRows(find_feature_names(files[:1], settings)[0], [], [])
+    loaded = LoadedRows(
+        encoding.list_feature_names() if encoding else find_feature_names(files[:1], settings)[0], [], []
+    )
     for file in files:
         entry = FileEntry(0, shard, file.path.rpartition("/")[2], file.size, file.format is FileFormat.PARQUET)
         for part in range(part_count):
             reader = SplitReader(
-                SplitSource(Split(entry, part, part_count), (file,), "", 0, False), settings, loaded.feature_names
+                SplitSource(Split(entry, part, part_count), (file,), "", 0, False),
+                settings,
+                loaded.feature_names,
+                encoding,
             )
             chunks = [
                 reader.load_chunk(span, memory or TileMemory(), thread_count, lambda _share: None)

@@ -13,7 +13,7 @@ from scipy.special import expit
 from detnewton.errors import InputError
 from detnewton.evaluation.predictions import score_file
 from detnewton.formats.settings import DataSettings
-from detnewton.loading.chunks import ChunkLoader
+from detnewton.loading.chunk_loader import ChunkLoader
 from testing.commands import run_command
 from testing.loading import load_shard
 from tests.datasets.rows import WRITERS, generate_table, train_model

@@ -15,7 +15,8 @@ import numpy as np
 
 from detnewton.errors import InputError
 from detnewton.formats.conventions import Convention, ConventionKind
-from detnewton.loading.chunks import Chunk, ChunkLoader, ChunkSummary, Segment
+from detnewton.loading.chunk_loader import ChunkLoader
+from detnewton.loading.chunks import Chunk, ChunkSummary, Segment
 from detnewton.loading.column_plans import ColumnPlan, Schema, plan_columns
 from detnewton.loading.split_reader import FilePlan, SplitReader, get_dense_encoding
 from detnewton.model.cell_text import fold_name

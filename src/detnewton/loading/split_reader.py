@@ -1,4 +1,4 @@
-"""Division of a split into chunks of consecutive rows, which `chunks.py` loads."""
+"""Division of a split into chunks of consecutive rows, which `chunk_loader.py` loads."""
 
 import dataclasses
 import heapq
@@ -22,7 +22,8 @@ from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError, MemoryLimitError
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import Split, SplitSize, sum_sizes
-from detnewton.loading.chunks import Chunk, ChunkLoader, ChunkRoles, ChunkSummary, Segment
+from detnewton.loading.chunk_loader import ChunkLoader
+from detnewton.loading.chunks import Chunk, ChunkRoles, ChunkSummary, Segment
 from detnewton.loading.column_plans import ColumnPlan, Schema, plan_columns
 from detnewton.loading.corrections import compute_corrections, select_readable_corrections
 from detnewton.loading.encoding_advice import explain_error

@@ -14,6 +14,7 @@ from detnewton.model.cell_text import fold_name
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.readers.file_context import TEXT_TYPES, FileContext
 from detnewton.readers.parquet.pages import SpanPages
+from detnewton.readers.parquet.vectors import VectorMatrix
 
 SPAN_ROW_COUNT = 32_768
 """Smaller row groups and record batches are merged, which amortises the interpreter's work for each column."""
@@ -54,7 +55,9 @@ class RowSpan:
     pages: SpanPages | None = None
     """Of a Parquet file."""
     retain_rows: Callable[[range], object] = len
-    """Frees the decoded vectors. Until the next call, only these rows of the file have valid elements."""
+    """Frees the decoded vectors of other rows. Until the next call, only these rows of the file have valid elements."""
+    decode_matrix: Callable[[str, TileMemory], VectorMatrix | None] = lambda _name, _memory: None
+    """Returns the retained rows of a vector column, or None if only `read_columns` can read its elements."""
     buffer_byte_count: int = 0
     """A bound on the responses of an object store that are in memory while the span is read."""
     receive_bytes: Callable[[TileMemory], Iterable[float]] = lambda _memory: ()
