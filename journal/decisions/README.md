@@ -43,6 +43,7 @@
 - [Storing any column in float32](storage-precision.md)
 - [A page decoder of our own](parquet-decoder.md)
 - [Loading a shard](loading.md)
+- [Small Parquet files are read as one](small-files.md)
 - [Loading splits](split-loading.md)
 - [A cache of splits within a memory limit](split-cache.md)
 - [Scans, backups and the memory limit](memory-accounting.md)
@@ -65,6 +66,7 @@
 - [CSV dialects](csv-dialects.md)
 - [A generator that 800 machines can run in place](synthetic-data.md)
 - [A pattern gives each snapshot name one logical time](snapshot-patterns.md)
+- [Stating the time of a recurring name](stated-times.md)
 - [One authority for each shard's files](shard-registrations.md)
 - [Metadata that lists a directory's current files](table-metadata.md)
 - [Reading Delta Lake and Iceberg tables](table-logs.md)
@@ -148,6 +150,7 @@
 - [10,000 readers](many-readers.md)
 - [Reads without a quorum, and the client's cache](reads-without-a-quorum.md)
 - [Rotation and upgrades one node at a time, and the Helm chart](rolling-changes.md)
+- [A cluster runs one release at a time](one-release-at-a-time.md)
 
 ## The code
 

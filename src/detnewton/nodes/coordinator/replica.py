@@ -106,7 +106,6 @@ class Replica:
             names = list(self.consensus.peer_urls)
             epochs = await asyncio.gather(*map(self._fetch_clock_epoch, names))
             self.leader.peer_clocks.record_epochs(dict(zip(names, epochs, strict=True)))
-            self.leader.peer_clocks.record_workers([] if names else self.leader.hub.list_worker_start_times())
             await asyncio.sleep(CLOCK_POLL_SECONDS)
 
     async def _fetch_clock_epoch(self, name: str) -> float | None:
@@ -229,7 +228,6 @@ class Replica:
         return await self._marker_voter.collect_votes(create_location(self.config.snapshots), request)
 
     async def _fetch_votes(self, name: str, request: ListingRequest) -> dict[str, bool] | None:
-        """A replica of release 0.5.0 lacks the route, and so abstains."""
         response = await self._request_peer(name, MARKERS_PATH, encode_value(request))
         return msgspec.json.decode(response.body, type=dict[str, bool]) if response else None
 
