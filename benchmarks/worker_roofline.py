@@ -211,7 +211,9 @@ def measure_computing(bench, arguments):
     panel = np.random.default_rng(0).standard_normal((dimension, 4096), np.float32)
 
     def read_memory():
-        run_in_threads(lambda item: item[0].block.tiles.view(np.uint32).max(), slices, arguments.threads)
+        memories = [rows.stored.block.tiles.memory for _, _, rows in bench.scan_chunks()]
+        parts = [part for memory in memories for part in np.array_split(memory.view(np.uint32), arguments.threads)]
+        run_in_threads(np.max, parts, arguments.threads)
 
     for count in (1, 2, 6):
         name = f"gradient at {count} points, against reading memory"

@@ -23,7 +23,8 @@ _CELL_TYPE_MASK = 2**CELL_TYPE_BITS - 1
 _CELL_DTYPES = [np.dtype(cell_type.name.lower()) for cell_type in CellType]
 _TILE_BYTES = 250 * 1024
 """If every cell is float32. Two tiles fit the L2 cache."""
-_PANEL_SLOT_COUNT = 4
+_PANEL_COUNT = 32
+"""If every cell is float32. Hardware prefetchers follow about this many streams. Larger panels waste more slots."""
 _MIN_STAGGERED_TILE_COUNT = 32
 
 
@@ -101,7 +102,7 @@ def copy_rows(
 
 
 def get_cell_sizes(positions: np.ndarray) -> np.ndarray:
-    return np.take(CELL_SIZES, positions & _CELL_TYPE_MASK)
+    return np.asarray(np.take(CELL_SIZES, positions & _CELL_TYPE_MASK))
 
 
 class ColumnGroups(NamedTuple):
@@ -155,12 +156,13 @@ class PanelShape(NamedTuple):
 
 def plan_panels(row_count: int, feature_count: int) -> PanelShape:
     """A run of 1-byte cells has whole cache lines, because non-temporal stores to part of a line are slow."""
+    feature_count = max(feature_count, 1)
     tile_row_count = min(
-        round_up(max(_TILE_BYTES // (SLOT_BYTES * max(feature_count, 1)), 1), CACHE_LINE_BYTES),
+        round_up(max(_TILE_BYTES // (SLOT_BYTES * feature_count), 1), CACHE_LINE_BYTES),
         round_up(row_count, ROW_GROUP_SIZE),
         MAX_TILE_ROW_COUNT,
     )
-    return PanelShape(math.ceil(row_count / tile_row_count), tile_row_count, _PANEL_SLOT_COUNT)
+    return PanelShape(math.ceil(row_count / tile_row_count), tile_row_count, math.ceil(feature_count / _PANEL_COUNT))
 
 
 def allocate_aligned(shape: tuple[int, ...], dtype: type) -> np.ndarray:

@@ -17,6 +17,9 @@ _COMPILER_ENVIRONMENT = {"NUMBA_OPT": "0", "OPENBLAS_NUM_THREADS": "1"}
 
 
 def describe_processor() -> dict[str, str]:
+    """Numba's variables can name an older processor than the host's, to run the kernels of that one."""
+    if cpu_name := os.environ.get("NUMBA_CPU_NAME"):
+        return {"cpu": cpu_name, "features": os.environ.get("NUMBA_CPU_FEATURES", "")}
     return {"cpu": binding.get_host_cpu_name(), "features": binding.get_host_cpu_features().flatten()}
 
 

@@ -49,7 +49,7 @@ _SOURCE = types.UniTuple(types.int64, 2)
 def read_value(_typing_context: Any, source: Any, index: Any) -> Any:
     def generate(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
         return builder.extract_element(
-            _load_values(builder, *values, ir.VectorType(ir.DoubleType(), 1)), values[1].type(0)
+            _load_values(builder, values[0], values[1], ir.VectorType(ir.DoubleType(), 1)), values[1].type(0)
         )
 
     return types.float64(_SOURCE, types.int64), generate

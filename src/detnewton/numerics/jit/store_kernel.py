@@ -4,6 +4,8 @@ A source is the address of values and their `ValueType`. The vector loops take w
 them as two parts: its whole tiles, and a padded float64 copy of its other rows.
 """
 
+from typing import Any
+
 import numpy as np
 
 from detnewton.numerics.jit.intrinsics import allocate_stack, exchange_atomically, fence_stores
@@ -30,8 +32,8 @@ from detnewton.numerics.layout import (
 )
 from detnewton.numerics.limits import MAX_MAGNITUDE
 
-Source = tuple[int, int]
-Parts = tuple[tuple[Source, int, int], ...]
+Source = tuple[Any, Any]
+Parts = tuple[tuple[Source, Any, Any], ...]
 """Each part's source, first row and row count."""
 
 _FLOAT32_MAX_INTEGER = 2.0**24

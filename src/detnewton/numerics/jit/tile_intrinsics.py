@@ -7,17 +7,18 @@ import enum
 from collections.abc import Iterator
 from typing import Any, TypeVar
 
-from llvmlite import binding, ir
+from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
+from detnewton.numerics.jit.compilation import describe_processor
 from detnewton.numerics.jit.intrinsics import emit_uncached_store
 from detnewton.numerics.layout import CELL_SIZES, CELL_TYPE_BITS, MAX_TILE_ROW_COUNT, CellType
 
 Member = TypeVar("Member", bound=enum.IntEnum)
 
-LANE_COUNT = 16 if binding.get_host_cpu_features().get("avx512f") else 8
+LANE_COUNT = 16 if "+avx512f" in describe_processor()["features"] else 8
 FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
 DOUBLES = ir.VectorType(ir.DoubleType(), LANE_COUNT // 2)
 RUN_BUFFER_BYTES = 4 * MAX_TILE_ROW_COUNT
