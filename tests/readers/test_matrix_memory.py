@@ -61,7 +61,7 @@ def test_rows_leave_memory_for_the_matrices_of_the_current_model(tmp_path):
     """The rows take 160 MB, which would fit without the matrices."""
     pipeline = SplitPipeline(400 * 10**6, 2, lambda: None)
     capacity = pipeline._row_capacity
-    assert scan_identifiers(pipeline, tmp_path / "a.parquet", 1000, 40_000) == 40_000
+    assert scan_identifiers(pipeline, tmp_path / "a.parquet", 1000, 160_000) == 160_000
     assert not pipeline.get_states()[0].is_resident and pipeline._cache.used_byte_count <= 10**8
 
     assert scan_sources(pipeline, [build_source(write_columns(tmp_path / "b.parquet", build_columns(10, 2)))]) == 10
