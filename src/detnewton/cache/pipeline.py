@@ -15,7 +15,7 @@ import threading
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cache, partial
 
 import numpy as np
@@ -42,6 +42,7 @@ from detnewton.cache.scans import (
     SplitState,
 )
 from detnewton.cache.sharing import choose_members, find_loaded_sibling
+from detnewton.cache.slot_history import SlotHistory
 from detnewton.cache.split_cache import (
     CachedSplit,
     ColumnKey,
@@ -75,6 +76,7 @@ from detnewton.loading.split_reader import (
     estimate_parser_bytes,
 )
 from detnewton.numerics.panel_memory import PANEL_MEMORY
+from detnewton.numerics.row_block import TilesFullError
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import choose_page_size
 from detnewton.optimizer.summaries.anchor import Anchor
@@ -232,6 +234,7 @@ class SplitPipeline:
         self._other_buffer_byte_count = 0
         """Of `reserve_buffers`. Such a read may hang for as long as the loads that follow it run."""
         self._compactor = Compactor(self._cache)
+        self._slot_history = SlotHistory()
         self._is_starting_scans = self._is_reservation_clipped = False
         self._reserve_matrices()
 
@@ -1031,6 +1034,10 @@ class SplitPipeline:
     def _load_chunk(
         self, load: _Load, reader: SplitReader, readers: Mapping[CachedSplit, SplitReader], index: int, chunk: Chunk
     ) -> None:
+        is_one_block = not isinstance(reader, SharedReader) or reader.decodes_one_block
+        feature_names = frozenset(reader.feature_names)
+        if is_one_block:
+            chunk = self._add_slot_budget(load, feature_names, chunk)
         row_bytes, peak_bytes = chunk.byte_count, chunk.peak_byte_count
         if isinstance(reader, SharedReader) and reader.view_row_byte_count:
             row_bytes = peak_bytes = chunk.row_count * reader.view_row_byte_count
@@ -1068,6 +1075,9 @@ class SplitPipeline:
                 results = reader.load_members(readers.values(), *arguments)
             else:
                 results = {reader: reader.load_chunk(*arguments)}
+        except TilesFullError:
+            load.cached.has_exceeded_slot_limit = True
+            raise _LoadCancelledError from None
         finally:
             if chunk.peak_byte_count > row_bytes or not all(segment.span.pages for segment in chunk.segments):
                 trim_heap()
@@ -1079,10 +1089,21 @@ class SplitPipeline:
                     if isinstance(reader, SharedReader) and readers[member] not in reader.members:
                         member.loads_alone, load.members = True, [item for item in load.members if item is not member]
                 if results:
+                    if is_one_block:
+                        self._slot_history.record_rows(feature_names, next(iter(results.values()))[0])
                     load.get_owner()
                     for member in (member for member in load.members if readers.get(member) in results):
                         self._publish_chunk(member, index, *results[readers[member]])
                     results.clear()
+
+    def _add_slot_budget(self, load: _Load, feature_names: frozenset[str], chunk: Chunk) -> Chunk:
+        """A load that exceeds a predicted limit starts again, so it gets one only if memory is scarce."""
+        with self._condition:
+            byte_count = len(self._loads) * chunk.peak_byte_count + self._reserve_byte_count
+            is_scarce = not self._cache.has_capacity(byte_count + self._cache.memory.count_spare_bytes())
+            is_limited = is_scarce and not load.cached.has_exceeded_slot_limit
+            slot_count = max(segment.plan.slot_count for segment in chunk.segments)
+            return replace(chunk, slot_budget=self._slot_history.plan_budget(feature_names, slot_count, is_limited))
 
     def _wait_for_memory(self, load: _Load, row_bytes: int, buffer_bytes: int) -> None:
         """Raise `DataUnavailableError` if memory that cannot be evicted stays in use, as that of a hung read does."""

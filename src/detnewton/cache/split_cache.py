@@ -96,6 +96,8 @@ class CachedSplit:
     """All in the cache that have its rows. They have the same list."""
     loads_alone: bool = False
     """A shared load has failed for it. Only a load of its own finds the cause, or shows that there is none."""
+    has_exceeded_slot_limit: bool = False
+    """A chunk needed more memory than `SlotHistory` predicted, so its loads reserve all that the column types allow."""
     has_decoding_error: bool = False
     """One read of its remote files could not be decoded. A second such read shows that they are invalid."""
 
@@ -164,7 +166,7 @@ class SplitCache:
 
     def __init__(self, memory_limit: int) -> None:
         self.memory_limit = memory_limit
-        self.memory = TileMemory(self._recycle_chunk)
+        self.memory = TileMemory(self._recycle_chunk, self._count_free_bytes)
         self.condition = threading.Condition(self.memory.lock)
         """One lock for both, because the garbage collector may call `release_bytes` under the memory's."""
         self.used_byte_count = 0
@@ -259,13 +261,16 @@ class SplitCache:
     def has_capacity(self, byte_count: int) -> bool:
         return self.used_byte_count + byte_count <= self.memory_limit
 
+    def _count_free_bytes(self) -> int:
+        return max(self.memory_limit - self.used_byte_count, 0)
+
     def reserve_bytes(self, row_byte_count: int, buffer_byte_count: int) -> None:
         """Only rows take spare pages, so buffers displace some."""
         if self._untrimmed_byte_count > _MAX_UNTRIMMED_BYTES:
             self._untrimmed_byte_count = 0
             trim_heap()
         self.used_byte_count += buffer_byte_count
-        self.memory.limit_spare_bytes(max(self.memory_limit - self.used_byte_count, 0))
+        self.memory.limit_spare_bytes(self._count_free_bytes())
         self.used_byte_count += row_byte_count
 
     def release_bytes(self, byte_count: int) -> None:

@@ -21,10 +21,10 @@ from detnewton.loading.column_plans import ColumnPlan
 from detnewton.model.id_types import StoredIdColumn
 from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.ids.block import IdBlock
-from detnewton.numerics.layout import ValueType
+from detnewton.numerics.layout import SLOT_BYTES, ValueType
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.parallel import map_in_threads
-from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, RowRoles, hash_values
+from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, RowRoles, SlotBudget, hash_values
 from detnewton.numerics.sampling import sample_rows
 from detnewton.numerics.split_rows import SegmentColumn, SplitRows
 from detnewton.numerics.stored_columns import StoredColumns
@@ -120,6 +120,7 @@ class Segment:
 class Chunk:
     first_row: int
     segments: list[Segment]
+    slot_budget: SlotBudget | None = None
 
     @property
     def row_count(self) -> int:
@@ -127,12 +128,19 @@ class Chunk:
 
     @property
     def byte_count(self) -> int:
-        return int(sum(len(item.rows) * (item.plan.row_byte_count + 8 * item.list_length) for item in self.segments))
+        byte_count = sum(len(item.rows) * (item.plan.row_byte_count + 8 * item.list_length) for item in self.segments)
+        return int(byte_count) - self._count_saved_bytes()
 
     @property
     def peak_byte_count(self) -> int:
         """While it is loaded, without `THREAD_BUFFER_BYTES` for each thread."""
-        return sum(segment.peak_byte_count for segment in self.segments)
+        return sum(segment.peak_byte_count for segment in self.segments) - self._count_saved_bytes()
+
+    def _count_saved_bytes(self) -> int:
+        """Return the part of the plans' tiles that the limit of `slot_budget` rules out."""
+        if self.slot_budget is None or (max_count := self.slot_budget.max_count) is None:
+            return 0
+        return SLOT_BYTES * sum(len(item.rows) * (item.plan.slot_count - max_count) for item in self.segments)
 
     def receive_bytes(self, memory: TileMemory) -> Iterator[float]:
         """Start the remote reads, and yield each share of the rows that arrives. The files arrive concurrently."""
@@ -260,7 +268,7 @@ class ChunkLoader:
         if roles is None:
             zeros = np.zeros(self._row_count, bool)
             roles = RowRoles(zeros, ~zeros, zeros, zeros)
-        self.builder = RowBlockBuilder(chunk.first_row, len(self._plan.feature_names), roles, memory)
+        self.builder = RowBlockBuilder(chunk.first_row, len(self._plan.feature_names), roles, memory, chunk.slot_budget)
         self._private_columns = {index for segment in chunk.segments for index in segment.plan.absent_indexes}
         """Those that may not have the file's value in every row."""
         self._batch_size = max(_BATCH_CELL_COUNT // self._row_count, 1)

@@ -58,6 +58,8 @@ class ColumnPlan:
     """For each feature, the bytes of the float that holds it exactly."""
     row_byte_count: int
     """About what a loaded row takes, if every column that may have rounding errors does."""
+    slot_count: int
+    """The slots of tiles that `row_byte_count` includes."""
     buffer_row_byte_count: int
     """What a row takes in addition until its chunk is loaded."""
     mismatch: str | None
@@ -156,8 +158,8 @@ def _plan_columns(
         inputs[name]: name for name in inputs if types[name] in _FLAT_TYPES and inputs[name] not in categorical_names
     }
     wide_names = {inputs[name] for name in inputs if types[name] not in _EXACT_TYPES}
-    # Rounding errors are copied when the chunk is complete, and decoded vectors and categories are kept until then.
-    buffer_row_byte_count = (12 if table.vector_types else 4) * len(wide_names) + 8 * len(categorical_names)
+    # Decoded vectors and categories are kept until the chunk is complete.
+    buffer_row_byte_count = 8 * len(wide_names) * bool(table.vector_types) + 8 * len(categorical_names)
     buffer_row_byte_count += _FACTORIZED_CELL_BYTES * bool(categorical_names or segment_names or id_names)
     buffer_row_byte_count += 16 * sum(len(field.columns) > 1 for field in id_fields)
     field_names = [
@@ -175,6 +177,7 @@ def _plan_columns(
         flat_names=list(map(flat_names.get, feature_names)),
         item_sizes=np.array([8 if name in wide_names else 4 for name in feature_names]),
         row_byte_count=count_row_bytes(len(feature_names) + len(wide_names) + len(id_fields)) + len(segment_names),
+        slot_count=len(feature_names) + len(wide_names),
         buffer_row_byte_count=buffer_row_byte_count,
         mismatch=mismatch,
         absent_values={

@@ -64,6 +64,11 @@ class SharedReader(SplitReader):
         self._feature_plans: dict[tuple[int, Encoding | None], ColumnPlan] = {}
         self._conventions: dict[tuple[int, SplitReader], set[Convention]] = defaultdict(set)
 
+    @property
+    def decodes_one_block(self) -> bool:
+        """Whether all of `feature_names` are decoded, and into the same tiles."""
+        return len(self._names) == 1 and all(self._names.values())
+
     def plan_file(self, file_index: int, schema: Schema) -> FilePlan:
         names, plans = list[str](), list[ColumnPlan]()
         for member in self.members:
@@ -76,7 +81,7 @@ class SharedReader(SplitReader):
                 has_other_uses = settings.segments or member.encoding or member.source.corrections
                 names += member_names if has_other_uses else member_names[: len(member_names) - len(inputs)]
         row_byte_count = sum(_MEMBER_ROW_BYTES + 4 * len(plan.id_names) for plan in plans)
-        buffer_byte_counts = [plan.buffer_row_byte_count for plan in plans]
+        slot_count, buffer_byte_counts = 0, [plan.buffer_row_byte_count for plan in plans]
         for encoding, member in {self._encodings[member]: member for member in self.members}.items():
             if self._names[encoding]:
                 feature_names = member.feature_names if encoding else tuple(sorted(self._names[encoding]))
@@ -84,6 +89,7 @@ class SharedReader(SplitReader):
                 self._feature_plans[file_index, encoding] = plan
                 names += plan.input_names
                 row_byte_count += plan.row_byte_count - count_row_bytes(0) // 2
+                slot_count += plan.slot_count
                 buffer_byte_counts.append(plan.buffer_row_byte_count)
         if not any(self._names.values()) and not any(plan.id_names for plan in plans):
             self.view_row_byte_count = row_byte_count
@@ -91,6 +97,7 @@ class SharedReader(SplitReader):
             plans[0],
             input_names=list(dict.fromkeys(names)),
             row_byte_count=row_byte_count,
+            slot_count=slot_count,
             buffer_row_byte_count=max(buffer_byte_counts),
             list_names=tuple(name for plan in plans for name in plan.list_names),
         )

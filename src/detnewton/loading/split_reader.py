@@ -93,7 +93,7 @@ _MAX_UNRESERVED_FOOTER_BYTES, _UNRESERVED_FOOTER_SHARE = 16 * 2**20, 1 / 64
 """A parsed footer below either fits in the overhead or in the limit's reserve."""
 _MEASURED_REMOTE_FILE_BYTES = _PARSER_BYTES // 8
 """Measuring a smaller one would multiply its requests. Unless it compresses over 8 times, the overhead covers it."""
-_SIZE_FIELDS = "row_byte_count", "buffer_row_byte_count", "list_names"
+_SIZE_FIELDS = "row_byte_count", "slot_count", "buffer_row_byte_count", "list_names"
 
 
 class Verification(Protocol):

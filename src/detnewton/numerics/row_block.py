@@ -28,6 +28,18 @@ class InvalidValueError(ValueError):
     """A column has a cell that is not finite or exceeds `MAX_MAGNITUDE`."""
 
 
+class TilesFullError(Exception):
+    """The columns need more slots than `SlotBudget.max_count`."""
+
+
+class SlotBudget(NamedTuple):
+    """How many slots the columns of a block take, which is known exactly only once they are stored."""
+
+    expected_count: int
+    max_count: int | None = None
+    """Set if no more memory is reserved than for this count."""
+
+
 class RowRoles(NamedTuple):
     """What a model takes from each row beside its features."""
 
@@ -228,11 +240,17 @@ def copy_cells(blocks: Sequence[RowBlock], rows: Sequence[np.ndarray], tile_row_
 class RowBlockBuilder:
     """Fills a non-empty block with a few columns at a time. Different threads may store different columns."""
 
-    def __init__(self, first_row: int, feature_count: int, roles: RowRoles, memory: TileMemory) -> None:
+    def __init__(
+        self, first_row: int, feature_count: int, roles: RowRoles, memory: TileMemory, budget: SlotBudget | None = None
+    ) -> None:
         row_count, empty = len(roles.labels), np.zeros(0, np.int64)
         self._memory, self._panels = memory, plan_panels(row_count, feature_count)
-        max_slot_count = 2 * feature_count
-        self._mapping = memory.open_mapping(self._panels.count_bytes(max_slot_count))
+        expected_slot_count, max_slot_count = budget or SlotBudget(feature_count)
+        if max_slot_count is None:
+            max_slot_count = 2 * feature_count  # Float32 cells and their rounding errors.
+        else:
+            max_slot_count -= max_slot_count % self._panels.slot_count
+        self._mapping = memory.open_mapping(*map(self._panels.count_bytes, (expected_slot_count, max_slot_count)))
         self._block = RowBlock(
             first_row=first_row,
             row_count=row_count,
@@ -295,10 +313,12 @@ class RowBlockBuilder:
     def store_addresses(self, sources: np.ndarray) -> list[int]:
         """Each row of `sources` has the address of a column's values, their `ValueType`, and the column.
 
-        Return the columns that were not stored.
+        Return the columns that have a value out of range, or raise `TilesFullError`.
         """
         is_stored = np.zeros(len(sources), np.uint8)
         call_kernel("store_columns", self.descriptor, sources, is_stored)
+        if self.descriptor[BuilderField.SLOT_COUNT] > (max_count := self.descriptor[BuilderField.MAX_SLOT_COUNT]):
+            raise TilesFullError(f"the columns need more than {max_count} slots")
         return list(map(int, sources[is_stored == 0, 2]))
 
     def finish_block(self) -> RowBlock:

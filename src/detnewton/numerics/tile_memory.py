@@ -5,8 +5,8 @@ pages to its host. See journal/decisions/loading.md.
 """
 
 import contextlib
-import math
 import mmap
+import sys
 import threading
 import weakref
 from collections import deque
@@ -41,7 +41,7 @@ class OpenMapping:
 
     def __init__(self, mapping: mmap.mmap, max_byte_count: int, return_mapping: Callable[[mmap.mmap], None]) -> None:
         """`return_mapping` receives `mapping`, at its present size, if this object is dropped before it is detached."""
-        self._mapping, self.max_byte_count = mapping, max_byte_count
+        self._mapping = mapping
         self.expected_byte_count = expected_byte_count = len(mapping)
 
         def abandon_mapping() -> None:
@@ -65,31 +65,36 @@ class TileMemory:
     It takes new pages only if it has no spare ones. Any thread may call it.
     """
 
-    def __init__(self, free_tiles: Callable[[], bool] = lambda: False) -> None:
-        """`free_tiles` is called under `lock` while the spare pages are too few, until it returns False."""
-        self._free_tiles = free_tiles
+    def __init__(
+        self, free_tiles: Callable[[], bool] = lambda: False, count_free_bytes: Callable[[], int] = lambda: sys.maxsize
+    ) -> None:
+        """`free_tiles` is called under `lock` while the spare pages are too few, until it returns False.
+
+        `count_free_bytes` returns the memory that no reservation needs, and is called under `lock` too.
+        """
+        self._free_tiles, self._count_free_bytes = free_tiles, count_free_bytes
         self.lock = threading.RLock()
         self._returned: deque[mmap.mmap] = deque()
         """Appended to by finalizers, which must not take the lock."""
         self._spare: deque[mmap.mmap] = deque()
         self._spare_byte_count = 0
-        self._filled_share = 0.5
-        """Of its maximum size, for the last mapping that was closed."""
 
     def allocate_bytes(self, byte_count: int) -> np.ndarray:
         """Return page-aligned bytes with undefined content."""
         return self._export_mapping(self._take_mapping(round_to_pages(byte_count)), byte_count)
 
-    def open_mapping(self, max_byte_count: int) -> "OpenMapping":
+    def open_mapping(self, expected_byte_count: int, max_byte_count: int) -> OpenMapping:
         """Return room for an array whose size is known only once it is filled."""
-        mapping = self._take_mapping(round_to_pages(math.ceil(self._filled_share * max_byte_count)))
+        with self.lock:
+            mapping = self._take_mapping(round_to_pages(min(expected_byte_count, max_byte_count)))
+            # If the array grows beyond the expected size, its new pages must fit beside the spare ones.
+            self.limit_spare_bytes(self._count_free_bytes())
         return OpenMapping(mapping, round_to_pages(max_byte_count), self._returned.append)
 
-    def close_mapping(self, opened: "OpenMapping", byte_count: int) -> np.ndarray:
+    def close_mapping(self, opened: OpenMapping, byte_count: int) -> np.ndarray:
         """Return the first `byte_count` bytes of `opened`, and release the rest."""
         size = round_to_pages(byte_count)
         with self.lock:
-            self._filled_share = byte_count / opened.max_byte_count
             self._release_bytes(size - opened.expected_byte_count)
         return self._export_mapping(opened.detach_mapping(size), byte_count)
 
@@ -122,6 +127,11 @@ class TileMemory:
         np.frombuffer(mapping, np.uint8)[:: mmap.PAGESIZE] = 0
         self._returned.append(mapping)
         return True
+
+    def count_spare_bytes(self) -> int:
+        with self.lock:
+            self._collect_mappings()
+            return self._spare_byte_count
 
     def limit_spare_bytes(self, max_byte_count: int) -> None:
         with self.lock:
