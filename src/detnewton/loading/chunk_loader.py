@@ -49,7 +49,7 @@ class ChunkLoader:
             zeros = np.zeros(self._row_count, bool)
             roles = RowRoles(zeros, ~zeros, zeros, zeros)
         feature_count = len(self._plan.feature_names)
-        self.builder = RowBlockBuilder(chunk.first_row, feature_count, roles, memory)
+        self.builder = RowBlockBuilder(chunk.first_row, feature_count, roles, memory, chunk.slot_budget)
         self._private_columns = {index for segment in chunk.segments for index in segment.plan.absent_indexes}
         """Those that may not have the file's value in every row."""
         self._batch_size = max(_BATCH_CELL_COUNT // self._row_count, 1)

@@ -63,6 +63,8 @@ class ColumnPlan:
     """For each feature that has such an indicator, what replaces a missing value. Otherwise 0."""
     row_byte_count: int
     """About what a loaded row takes, if every column that may have rounding errors does."""
+    slot_count: int
+    """The slots of tiles that `row_byte_count` includes."""
     buffer_row_byte_count: int
     """What a row takes in addition until its chunk is loaded."""
     mismatch: str | None
@@ -222,6 +224,7 @@ def _plan_columns(
         indicator_indexes=indicator_indexes,
         fill_values=fill_values,
         row_byte_count=count_row_bytes(len(feature_names) + len(wide_names) + len(id_fields)) + len(segment_names),
+        slot_count=len(feature_names) + len(wide_names),
         buffer_row_byte_count=buffer_row_byte_count,
         mismatch=mismatch,
         absent_values={
