@@ -20,7 +20,7 @@ from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, Row
 from detnewton.numerics.stored_columns import StoredColumns
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.readers.errors import translate_read_errors
-from detnewton.readers.parquet.kernels.fields import PADDING_BYTES, ColumnState, Job, Source
+from detnewton.readers.parquet.kernels.fields import PADDING_BYTES, ColumnSource, ColumnState, Job
 from detnewton.readers.parquet.workspace import allocate_workspace
 from detnewton.readers.table_file import BATCH_ROW_COUNT
 
@@ -56,9 +56,9 @@ class ChunkLoader:
         self._is_selected = np.concatenate([segment.is_selected for segment in self._segments])
         self._states = np.full(feature_count, ColumnState.PENDING, np.uint8)
         """By feature: what the page decoder has done."""
-        self._sources = np.zeros((feature_count, len(Source)), np.int64)
-        self._sources[:, Source.COLUMN] = np.arange(feature_count)
-        self._sources[:, Source.INDICATOR_COLUMN] = self._plan.indicator_indexes
+        self._sources = np.zeros((feature_count, len(ColumnSource)), np.int64)
+        self._sources[:, ColumnSource.COLUMN] = np.arange(feature_count)
+        self._sources[:, ColumnSource.INDICATOR_COLUMN] = self._plan.indicator_indexes
         self._jobs, self._job_bounds = self._plan_jobs()
         chunk_sizes = self._jobs[:, :, Job.BYTE_COUNT]
         self._has_jobs = (self._jobs[:, :, Job.IS_SUPPORTED] & (chunk_sizes <= _MAX_COLUMN_CHUNK_BYTES)).all(axis=1)
@@ -125,8 +125,8 @@ class ChunkLoader:
                 matrix = segment.span.decode_matrix(name, self._memory)
             if matrix:
                 values, (columns, element_indexes) = matrix.elements, self._plan.vector_elements[name].T
-                self._sources[columns, Source.ADDRESS] = values.ctypes.data + element_indexes * values.strides[0]
-                self._sources[columns, Source.VALUE_TYPE] = ValueType[values.dtype.name.upper()]
+                self._sources[columns, ColumnSource.ADDRESS] = values.ctypes.data + element_indexes * values.strides[0]
+                self._sources[columns, ColumnSource.VALUE_TYPE] = ValueType[values.dtype.name.upper()]
                 self._is_decodable[columns] = True
 
         list(map_in_threads(decode_vector, names, min(thread_count, len(names))))

@@ -61,7 +61,7 @@ class Job(enum.IntEnum):
     """0 if the footer already shows that the kernels cannot decode the chunk."""
 
 
-class Source(enum.IntEnum):
+class ColumnSource(enum.IntEnum):
     """The columns of the table that `load_columns` takes, which has a row for each input column."""
 
     COLUMN = 0

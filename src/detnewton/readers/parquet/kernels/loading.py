@@ -9,7 +9,7 @@ from detnewton.numerics.jit.memory_access import copy_bytes
 from detnewton.numerics.jit.store_kernel import store_column
 from detnewton.numerics.layout import ValueType
 from detnewton.readers.parquet.kernels.columns import decode_column
-from detnewton.readers.parquet.kernels.fields import REFUSED, ColumnState, Source
+from detnewton.readers.parquet.kernels.fields import REFUSED, ColumnSource, ColumnState
 
 
 @compile_kernel()
@@ -32,8 +32,11 @@ def load_columns(
     """
     buffer: int = np.int64(values.ctypes.data)  # type: ignore[assignment]
     for k in range(len(sources)):
-        column, indicator_column = sources[k, Source.COLUMN.value], sources[k, Source.INDICATOR_COLUMN.value]
-        address, value_type = sources[k, Source.ADDRESS.value], sources[k, Source.VALUE_TYPE.value]
+        column, indicator_column = (
+            sources[k, ColumnSource.COLUMN.value],
+            sources[k, ColumnSource.INDICATOR_COLUMN.value],
+        )
+        address, value_type = sources[k, ColumnSource.ADDRESS.value], sources[k, ColumnSource.VALUE_TYPE.value]
         state = ColumnState.STORED.value
         if address:
             for row in range(len(is_missing) if indicator_column >= 0 else 0):
