@@ -32,6 +32,7 @@ KERNEL_SIGNATURES = (
     ("widen_tiles", "llf"),
     ("sketch_column", "ffdd"),
     ("sketch_column", "dddd"),
+    ("rewrite_row_groups", "BllllB"),
     ("read_footer", "Blllll"),
     ("hash_values", "dlL"),
     ("compute_curvatures", "fdd"),
