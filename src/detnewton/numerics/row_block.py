@@ -101,6 +101,10 @@ class RowBlock:
         step = math.ceil(tile_count / math.ceil(self.row_count / target_row_count))
         return [self._slice_tiles(start, start + step) for start in range(0, tile_count, step)]
 
+    def slice_rows(self, start: int, stop: int) -> "RowBlock":
+        """Return a view of the tiles that have the rows from `start`, the first row of a tile, to `stop`."""
+        return self._slice_tiles(start // self.tiles.tile_row_count, math.ceil(stop / self.tiles.tile_row_count))
+
     def _slice_tiles(self, start_tile: int, stop_tile: int) -> "RowBlock":
         start, stop = start_tile * self.tiles.tile_row_count, stop_tile * self.tiles.tile_row_count
         held_out = slice(*np.searchsorted(self.held_out_rows, [start, stop]))

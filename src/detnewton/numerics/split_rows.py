@@ -24,6 +24,7 @@ from detnewton.numerics.tiles import allocate_aligned
 _SLICE_ROW_COUNT = 32_768
 _MAX_NARROW_FEATURE_COUNT = 128
 """Up to this, slices are twice as long, because their time in the interpreter would be comparable to their kernels'."""
+_SECTION_ROW_COUNT = 2**18
 _CACHE_BYTES_PER_ROW = 32
 _COPIED_ROW_COUNT, _COPIED_COLUMN_COUNT = 1024, 32
 """A block of this shape stays in the L2 cache while it is transposed."""
@@ -46,6 +47,14 @@ class SegmentColumn(NamedTuple):
     names: list[str]
     codes: np.ndarray
     """Each row's index in `names`, or their number if the row has another value."""
+
+
+class Section(NamedTuple):
+    """Consecutive slices whose sampled statistics are computed together, because they take hundreds of NumPy calls."""
+
+    positions: range
+    """In `SplitRows.slices`."""
+    block: RowBlock
 
 
 class RowSlice:
@@ -98,7 +107,12 @@ class SplitRows:
         self.squared_weight_sum = math.fsum(block.sum_squared_weights() for block in blocks)
         self.has_impression_counts = any(block.has_impression_counts for block in blocks)
         slice_row_count = _SLICE_ROW_COUNT * (2 if feature_count <= _MAX_NARROW_FEATURE_COUNT else 1)
-        self.slices = [RowSlice(part) for block in blocks for part in block.split_rows(slice_row_count)]
+        self.slices: list[RowSlice] = []
+        self.sections: list[Section] = []
+        for block in blocks:
+            parts = block.split_rows(slice_row_count)
+            self.sections += _list_sections(block, parts, len(self.slices))
+            self.slices += map(RowSlice, parts)
         tile_bytes = sum(round_to_pages(block.tiles.byte_count) for block in blocks)
         shared = (stored.block.weights, stored.block.offsets) if stored and stored.block is not blocks[0] else ()
         arrays = (array for block in blocks for array in (block.labels, block.weights, block.offsets))
@@ -163,6 +177,16 @@ class SplitRows:
     def _divide_values(self, row_values: np.ndarray) -> list[tuple[RowSlice, np.ndarray]]:
         bounds = np.cumsum([part.block.row_count for part in self.slices])
         return list(zip(self.slices, np.split(row_values, bounds[:-1]), strict=True))
+
+
+def _list_sections(block: RowBlock, parts: list[RowBlock], first_position: int) -> list[Section]:
+    """`parts` cover `block`, and are the slices from `first_position` on."""
+    step, sections = math.ceil(len(parts) / math.ceil(block.row_count / _SECTION_ROW_COUNT)), []
+    for index in range(0, len(parts), step):
+        members, start = parts[index : index + step], parts[index].first_row - block.first_row
+        positions = range(first_position + index, first_position + index + len(members))
+        sections.append(Section(positions, block.slice_rows(start, start + sum(part.row_count for part in members))))
+    return sections
 
 
 def _evaluate_block(block: RowBlock, points: list[np.ndarray]) -> list[SliceSums]:

@@ -66,6 +66,8 @@ def multiply_with_error(left: np.ndarray, right: np.ndarray) -> tuple[np.ndarray
 
 def compute_exact_dot(left: np.ndarray, right: np.ndarray) -> float:
     """Return the correctly rounded dot product, however much its terms cancel."""
+    if len(left) == 1:
+        return float(left[0] * right[0])
     products = [a * b for a in _split_mantissas(left) for b in _split_mantissas(right)]
     return math.fsum(np.concatenate(products).tolist())
 

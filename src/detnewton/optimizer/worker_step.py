@@ -23,7 +23,7 @@ from detnewton.numerics.hessian import SliceHessian
 from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric
 from detnewton.numerics.moments import ColumnMoments, combine_moments
 from detnewton.numerics.parallel import map_in_executor, map_in_threads
-from detnewton.numerics.split_rows import SplitRows
+from detnewton.numerics.split_rows import Section, SplitRows
 from detnewton.objective.basis import choose_origins
 from detnewton.optimizer.accuracy.precision import choose_raw_damping
 from detnewton.optimizer.accuracy.quantization import RowReservoir, search_shifts
@@ -50,10 +50,44 @@ class WeightedRows:
     """The request has corrections. Otherwise cached `rows` may have those of an earlier model in service."""
 
 
+class _Margins(NamedTuple):
+    """Of the rows of a slice or a section."""
+
+    base: np.ndarray
+    candidates: list[np.ndarray]
+    current: list[np.ndarray]
+    """Those at `RoundTask.current_point`, if it is set."""
+    corrected: list[np.ndarray]
+    """`current` with `corrections`."""
+    corrections: np.ndarray | None
+
+
+class _SectionMargins:
+    """Collects the margins of a section's slices, from any thread."""
+
+    def __init__(self, section: Section) -> None:
+        self.section, self._lock = section, threading.Lock()
+        self._parts: dict[int, _Margins] = {}
+
+    def add_slice(self, position: int, margins: _Margins) -> _Margins | None:
+        """Return the margins of the whole section if the slice at `position` was the last missing one."""
+        with self._lock:
+            self._parts[position] = margins
+            if len(self._parts) < len(self.section.positions):
+                return None
+        if len(self._parts) == 1:
+            return margins
+        bases, *lists, corrections = zip(*map(self._parts.pop, self.section.positions), strict=True)
+        candidates, current, corrected = (list(map(np.concatenate, zip(*items, strict=True))) for items in lists)
+        joined_corrections = None if margins.corrections is None else np.concatenate(corrections)
+        return _Margins(np.concatenate(bases), candidates, current, corrected, joined_corrections)
+
+
 class _SliceJob(NamedTuple):
     item: WeightedRows
     position: int
     """Of the slice in `item.rows`."""
+    section_margins: _SectionMargins
     sent_pending_indices: list[int]
     """Of the pending points that lack its split."""
 
@@ -78,6 +112,7 @@ class _SliceResult(NamedTuple):
     shifts: np.ndarray
     hessian: SliceHessian | None
     validation: SliceScores | None
+    """Of the slice's section, if it was the last of its slices to finish."""
     decay: float
     scoring_sums: np.ndarray | float
 
@@ -224,7 +259,11 @@ class WorkerStep:
                 else:
                     describe_columns(item)
             slice_indices.extend([index] * len(rows.slices))
-            return [_SliceJob(item, position, pending_indices) for position in range(len(rows.slices))]
+            return [
+                _SliceJob(item, position, margins, pending_indices)
+                for margins in map(_SectionMargins, rows.sections)
+                for position in margins.section.positions
+            ]
 
         def evaluate_slice(job: _SliceJob) -> _SliceResult:
             return _evaluate_slice(task, job, row_count, accumulators)
@@ -286,7 +325,7 @@ def _apply_decay(moments: ColumnMoments, decay: float) -> ColumnMoments:
 
 
 def _evaluate_slice(task: RoundTask, job: _SliceJob, row_count: int, accumulators: _Accumulators) -> _SliceResult:
-    item, position, sent_pending_indices = job
+    item, position, section_margins, sent_pending_indices = job
     snapshots, reservoir, hessian_sum, error_sum, class_sums, served_cache = accumulators
     rows, decay, seed = item.rows, item.decay, (item.index, position)
     part = scored_part = rows.slices[position]
@@ -314,17 +353,18 @@ def _evaluate_slice(task: RoundTask, job: _SliceJob, row_count: int, accumulator
         scored = dict(zip(map(id, points), scored_part.evaluate_points(points), strict=True))
         block, corrections = scored_part.block, scored_part.corrections if item.has_corrections else None
         candidates = [scored[id(point)].margins for point in task.candidates]
-        current = [] if task.current_point is None else [scored[id(task.current_point)].margins]
-        validation = score_slice(task, block, [*candidates, *current], corrections, decay, row_count)
+        current = corrected = [] if task.current_point is None else [scored[id(task.current_point)].margins]
         if task.current_point is not None and corrections is not None:
-            current = [correct_margins(block, current[0], task.current_point, corrections)]
+            corrected = [correct_margins(block, current[0], task.current_point, corrections)]
         models = [scored[id(point)] for point in (task.base, task.current_point) if point is not None]
         if task.current_point is not None and isinstance(scored_part, SampleSlice):
             models[-1] = scored_part.estimate_served_sums(task.current_point, models[-1])
-        snapshots.add_margins(item.age, decay, item.index, block, models[0].margins, candidates, current, corrections)
+        slice_margins = _Margins(models[0].margins, candidates, current, corrected, corrections)
+        if joined := section_margins.add_slice(position, slice_margins):
+            validation = _score_section(task, item, section_margins.section, joined, row_count, snapshots)
         snapshots.add_segments(item.age, item.index, rows, scored_part, models)
         if current and item.age == 0 and task.snapshot_query:
-            served = served_cache.sum_slice(rows, scored_part, models[-1], current[0], task.score_center)
+            served = served_cache.sum_slice(rows, scored_part, models[-1], corrected[0], task.score_center)
             snapshots.add_served_sums(item.index, block, served, count_slice_rows(rows, scored_part))
     scoring_sums: np.ndarray | float = 0.0
     if task.scoring_query:
@@ -332,3 +372,16 @@ def _evaluate_slice(task: RoundTask, job: _SliceJob, row_count: int, accumulator
         scoring_sums = measure_changes(task.scoring_query, task.candidates[0], part.block, margins, decay, seed)
         reservoir.add_block(part.block, seed)
     return _SliceResult(terms, part.block.shifts, hessian, validation, decay, scoring_sums)
+
+
+def _score_section(
+    task: RoundTask,
+    item: WeightedRows,
+    section: Section,
+    margins: _Margins,
+    row_count: int,
+    snapshots: SnapshotAccumulator,
+) -> SliceScores:
+    base, candidates, current, corrected, corrections = margins
+    snapshots.add_margins(item.age, item.decay, item.index, section.block, base, candidates, corrected, corrections)
+    return score_slice(task, section.block, [*candidates, *current], corrections, item.decay, row_count)

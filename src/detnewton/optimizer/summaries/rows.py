@@ -9,7 +9,7 @@ import numpy as np
 
 from detnewton.numerics.hessian import compute_curvatures
 from detnewton.numerics.metrics import split_by_class
-from detnewton.numerics.split_rows import RowSlice, SplitRows
+from detnewton.numerics.split_rows import RowSlice, Section, SplitRows
 from detnewton.numerics.whitening import MAX_LEVERAGE
 from detnewton.optimizer.statistics.snapshot_sums import sample_columns
 from detnewton.optimizer.summaries.anchor import Anchor
@@ -118,6 +118,7 @@ class SummarizedRows(SplitRows):
             SampleSlice(parts, self.anchor, values, generator) for parts, values in zip(sources, rates, strict=True)
         )
         self.slices, block = [fit_slice], fit_slice.block
+        self.sections = [Section(range(1), block)]
         # Both samples count at the size of the fit sample, so that no decision depends on the check sample.
         self.byte_count = 2 * (block.tiles.byte_count + _ROW_OVERHEAD_BYTES * len(block.weights))
         self.byte_count += 2 * block.labels.nbytes + self.column_sample.byte_count
