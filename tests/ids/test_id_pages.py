@@ -67,6 +67,7 @@ def load_keys_with_arrow(path, **options):
     [
         {},
         {"use_dictionary": False, "compression": "none"},
+        {"compression": "zstd"},
         {"data_page_version": "2.0", "write_page_checksum": True, "row_group_size": 700},
         {"dictionary_pagesize_limit": 2000, "data_page_size": 500, "write_batch_size": 70, "version": "1.0"},
     ],
@@ -86,7 +87,7 @@ def test_decoder_gives_the_keys_and_hashes_of_arrow(tmp_path, monkeypatch, optio
     ("text", "options"),
     [
         *((text, {}) for text in (" 007", "-12.0", "NULL", "Zürich")),
-        ("a", {"compression": "zstd"}),
+        ("a", {"compression": "gzip"}),
         (
             "a",
             {

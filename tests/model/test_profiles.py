@@ -141,7 +141,7 @@ def test_page_decoder_and_arrow_give_equal_profiles(tmp_path, monkeypatch, part_
     table = pa.table(columns | {"weight": 1.0 * (values < 1)})
     pq.write_table(table, tmp_path / "pages.parquet", row_group_size=700, write_page_checksum=True)
     (tmp_path / "arrow").mkdir()
-    pq.write_table(table, tmp_path / "arrow" / "pages.parquet", row_group_size=700, compression="zstd")
+    pq.write_table(table, tmp_path / "arrow" / "pages.parquet", row_group_size=700, compression="gzip")
     arrow_names, convert_column = set(), cells.convert_column
 
     def record_conversion(column, name, *arguments, **keywords):
@@ -156,5 +156,5 @@ def test_page_decoder_and_arrow_give_equal_profiles(tmp_path, monkeypatch, part_
     expected = profile_parts(tmp_path / "arrow")
     monkeypatch.setattr(cells, "convert_column", record_conversion)
     assert profile_parts(tmp_path) == expected
-    assert arrow_names & columns.keys() >= {"null", "integer"}
-    assert arrow_names.isdisjoint(["wide", "nan"])
+    assert arrow_names & columns.keys() >= {"integer"}
+    assert arrow_names.isdisjoint(["wide", "nan", "null"])

@@ -21,7 +21,7 @@ MEMORY_LIMIT, GROUP_ROW_COUNT, GROUP_COUNT, FILE_COUNT = 100 * 10**6, 400_000, 2
 
 @pytest.mark.parametrize(
     ("is_remote", "compression", "has_summaries"),
-    [(False, "snappy", True), (False, "zstd", False), (True, "snappy", True)],
+    [(False, "snappy", True), (False, "zstd", False), (False, "lz4", False), (True, "snappy", True)],
 )
 def test_row_groups_below_a_third_of_the_limit_are_read_once(
     bucket, used_byte_counts, monkeypatch, is_remote, compression, has_summaries

@@ -186,7 +186,10 @@ def test_part_of_a_row_group_counts_all_the_bytes_that_it_reads(tmp_path):
     assert pipeline.read_byte_count == pytest.approx(5 * source.files[0].size, rel=0.01)
 
 
-def test_vector_row_group_above_the_limit_is_decoded_in_batches(tmp_path, monkeypatch, used_byte_counts):
+@pytest.mark.parametrize("uses_arrow", [False, True])
+def test_vector_row_group_above_the_limit_is_decoded_in_batches(tmp_path, monkeypatch, used_byte_counts, uses_arrow):
+    if uses_arrow:
+        monkeypatch.setattr("detnewton.readers.vector_columns.decode_vectors", lambda *_arguments: None)
     monkeypatch.setattr("detnewton.readers.vector_columns._BATCH_CELL_COUNT", 1)
     values = np.random.default_rng(0).random((30_000, 3))
     source = write_sources(tmp_path, [30_000], lambda _index, columns: columns.update(v=list(values)))[0]
