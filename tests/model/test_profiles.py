@@ -156,5 +156,4 @@ def test_page_decoder_and_arrow_give_equal_profiles(tmp_path, monkeypatch, part_
     expected = profile_parts(tmp_path / "arrow")
     monkeypatch.setattr(cells, "convert_column", record_conversion)
     assert profile_parts(tmp_path) == expected
-    assert arrow_names & columns.keys() >= {"integer"}
-    assert arrow_names.isdisjoint(["wide", "nan", "null"])
+    assert arrow_names.isdisjoint(["wide", "nan", "null", "integer"])

@@ -40,6 +40,7 @@ from detnewton.readers.columns import (
     select_features,
 )
 from detnewton.readers.errors import translate_read_errors
+from detnewton.readers.parquet.pages import FLAT_TYPES
 from detnewton.readers.row_ranges import read_split_spans
 from detnewton.readers.selection import select_span
 from detnewton.readers.table_file import BATCH_ROW_COUNT, MAX_SPAN_BYTES, RowSpan, TableFile, read_column_parts
@@ -174,13 +175,13 @@ def _find_columns_without_nulls(table: TableFile, split: Split, names: set[str])
 
 
 def _read_numeric_parts(table: TableFile, span: RowSpan, names: list[str]) -> Iterator[tuple[str, RowSpan, np.ndarray]]:
-    """The page decoder takes the float columns of a local file that it can. Arrow reads all others."""
+    """The page decoder takes the columns of a local file that it can. Arrow reads all others."""
     pending = {table.resolve_name(name): name for name in names}
     if span.pages and span.pages.layout.file.is_local and 0 < span.row_count <= BATCH_ROW_COUNT:
         rows = range(span.first_row, span.first_row + span.row_count)
         types = dict(zip(table.schema.names, table.schema.types, strict=True))
-        for float_type, dtype in (pa.float32(), np.float32), (pa.float64(), np.float64):
-            stored_names = [name for name in pending if types[name] == float_type]
+        for stored_types, dtype in ({pa.float32()}, np.float32), (FLAT_TYPES, np.float64):
+            stored_names = [name for name in pending if types[name] in stored_types]
             for name, values in span.pages.decode_columns(stored_names, rows, np.dtype(dtype)):
                 yield pending.pop(name), span, values
     for name, part, column in read_column_parts(span, list(pending.values())):

@@ -16,8 +16,8 @@ _VALUE_COUNT = 129
 
 def build_order_statistics(cells: np.ndarray) -> bytes:
     """Cells that are missing or out of range do not count."""
-    ordered = cells[np.abs(cells) <= min(MAX_MAGNITUDE, float(np.finfo(cells.dtype).max))]
-    ordered.sort()
+    ordered, limit = np.sort(cells), cells.dtype.type(min(MAX_MAGNITUDE, float(np.finfo(cells.dtype).max)))
+    ordered = ordered[ordered.searchsorted(-limit) : ordered.searchsorted(limit, "right")]  # NaN sorts last.
     return np.append(float(len(ordered)), ordered[_list_ranks(len(ordered)).astype(np.intp)] + 0.0).tobytes()
 
 
