@@ -105,7 +105,7 @@ def test_split_can_leave_its_scan_between_its_chunks(tmp_path, monkeypatch):
 def test_chunk_counts_the_whole_mapping_of_its_tiles(tmp_path, monkeypatch):
     monkeypatch.setattr("detnewton.numerics.tile_memory._MIN_ROUNDED_BYTES", 1000)
     [chunk] = load_rows(write_sources(tmp_path, [100])).chunks
-    assert chunk.byte_count > len(chunk.slices[0].block.tiles.memory.base.obj) == 2**21
+    assert chunk.byte_count > len(chunk.slices[0].block.tiles.memory.base.base) == 2**21
 
 
 @pytest.mark.parametrize(("memory_limit", "is_kept"), [(10**8, True), (4 * 10**6, False)])

@@ -181,7 +181,7 @@ class RowBlock:
         return self.tiles.read_column(self.positions[column])
 
     def spread_coefficients(self, points: np.ndarray) -> np.ndarray:
-        """Return each row of `points` as a coefficient for each entry of `groups.positions`, and a final 0."""
+        """Return each row of `points` as a coefficient for each entry of `groups.columns`. The last is 0."""
         coefficients = np.zeros_like(points, np.float64)
         coefficients[:, :-1] = points[:, :-1] * self.units
         return coefficients.take(self.groups.columns, 1)

@@ -112,9 +112,13 @@ class ColumnGroups(NamedTuple):
     """
 
     positions: np.ndarray
-    """Of shape (group_count, `COLUMN_GROUP_SIZE`). A group has one cell type, and is padded by repeating a position."""
+    """By group: `COLUMN_GROUP_SIZE` positions of one cell type, and as many whose runs are prefetched meanwhile.
+
+    A group is padded by repeating a position. A tile is read twice, and the first reading prefetches the first half of
+    each type's runs in the order of their addresses.
+    """
     columns: np.ndarray
-    """The column of each entry of `positions`, or the column count for padding. One more such entry follows."""
+    """The column of each position that is read, or the column count for padding. One more such entry follows."""
 
 
 def group_columns(positions: np.ndarray, error_columns: np.ndarray, error_positions: np.ndarray) -> ColumnGroups:
@@ -124,10 +128,11 @@ def group_columns(positions: np.ndarray, error_columns: np.ndarray, error_positi
     for cell_type in CellType:
         indexes = np.flatnonzero(positions & _CELL_TYPE_MASK == cell_type)
         padding_count = -len(indexes) % COLUMN_GROUP_SIZE
-        position_parts += [positions[indexes], positions[indexes[-1:]].repeat(padding_count)]
+        read = np.append(positions[indexes], positions[indexes[-1:]].repeat(padding_count))
+        prefetched = np.sort(read).reshape(2, -1, COLUMN_GROUP_SIZE // 2)
+        position_parts.append(np.hstack([read.reshape(-1, COLUMN_GROUP_SIZE), *prefetched]))
         column_parts += [columns[indexes], np.full(padding_count, column_count)]
-    grouped_positions = np.concatenate(position_parts).reshape(-1, COLUMN_GROUP_SIZE)
-    return ColumnGroups(grouped_positions, np.concatenate([*column_parts, [column_count]]))
+    return ColumnGroups(np.vstack(position_parts), np.concatenate([*column_parts, [column_count]]))
 
 
 class PanelShape(NamedTuple):

@@ -25,7 +25,7 @@ _LOG1P_COEFFICIENTS = tuple(2 / power for power in range(1, 33, 2))
 _LN2_HIGH, _LN2_LOW = 0.6931471803691238, 1.9082149292705877e-10
 _ROUNDING_ADDEND = 1.5 * 2**52 + 1023
 """Adding it rounds a value to an integer, and leaves that integer plus the exponent bias in the low bits."""
-PREFETCH_COLUMN_COUNT = 8
+_GATHER_PREFETCH_COLUMN_COUNT = 8
 
 _OPTIONS = {"error_model": "numpy", "forceinline": True, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
 
@@ -74,7 +74,7 @@ def accumulate_gradients(
 ) -> None:
     """Add the weighted gradient and loss of each point to its row of `sums`.
 
-    Two points share each conversion to float64. A point has a coefficient for each position in `groups`, which is
+    Two points share each conversion to float64. A point has a coefficient for each column of `groups`, which is
     `ColumnGroups.positions`, then the intercept. Its sums have the same entries, then the loss. `scratch` is
     (2, tile_row_count). A tile is read from memory once, and otherwise from the cache. `margins`, of shape
     (point_count, row_count), receives every row's margin, clipped to the range in which a row has any curvature.
@@ -166,7 +166,7 @@ def gather_rows(
         tile, first = address + t * stride, rows[start] - t * row_count
         is_contiguous = rows[stop - 1] - rows[start] == stop - 1 - start
         for j in range(len(multipliers)):
-            prefetch_run(tile, positions[min(j + PREFETCH_COLUMN_COUNT, len(positions) - 1)], row_count)
+            prefetch_run(tile, positions[min(j + _GATHER_PREFETCH_COLUMN_COUNT, len(positions) - 1)], row_count)
             cells, multiplier, addend = read_run(tile, positions[j], row_count, buffer), multipliers[j], addends[j]
             if is_contiguous:
                 for n in range(stop - start):

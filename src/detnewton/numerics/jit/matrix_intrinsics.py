@@ -92,7 +92,7 @@ def add_group_margins(
     """Add `points[p, COLUMN_GROUP_SIZE * group + a]` times the run at position `groups[group, a]` to `margins[p]`.
 
     `tile` is the address of a tile. `a` ranges over `COLUMN_GROUP_SIZE`, and `p` over the constant `count`.
-    It prefetches the first half of the group's runs in the next tile, which is `stride` bytes further.
+    It prefetches the first half of the group's other positions in the next tile, which is `stride` bytes further.
     """
 
     def generate(context: Any, builder: Any, signature: Any, values: Any) -> None:
@@ -122,7 +122,7 @@ def add_group_products(
 ) -> Any:
     """Add the dot product of `residuals[p]` and the run at `groups[group, a]` to `sums[p]`.
 
-    The indexes are those of `add_group_margins`. It prefetches the other half of the group's runs in the next tile.
+    The indexes are those of `add_group_margins`. It prefetches the second half of the group's other positions.
     """
 
     def generate(context: Any, builder: Any, signature: Any, values: Any) -> None:
@@ -153,9 +153,10 @@ class _GroupRuns:
 
     def __init__(self, builder: Any, tile: Any, stride: Any, groups: "_Matrix", group: Any) -> None:
         integer = tile.type
-        positions = [groups.load_vector(group, 0, integer(0), a, integer) for a in range(COLUMN_GROUP_SIZE)]
+        positions = [groups.load_vector(group, 0, integer(0), a, integer) for a in range(2 * COLUMN_GROUP_SIZE)]
         self._builder, self._stride = builder, stride
-        self._addresses = [builder.add(tile, builder.lshr(item, integer(CELL_TYPE_BITS))) for item in positions]
+        addresses = [builder.add(tile, builder.lshr(item, integer(CELL_TYPE_BITS))) for item in positions]
+        self._addresses, self._prefetched_addresses = addresses[:COLUMN_GROUP_SIZE], addresses[COLUMN_GROUP_SIZE:]
         self.cell_type = builder.and_(positions[0], integer(2**CELL_TYPE_BITS - 1))
         self.first_index = builder.mul(group, integer(COLUMN_GROUP_SIZE))
 
@@ -167,7 +168,7 @@ class _GroupRuns:
     def prefetch_cells(self, cell_type: CellType, row: Any, half: int) -> None:
         builder, count = self._builder, COLUMN_GROUP_SIZE // 2
         offset = builder.add(self._stride, builder.mul(row, row.type(CELL_SIZES[cell_type])))
-        for address in self._addresses[half * count : (half + 1) * count]:
+        for address in self._prefetched_addresses[half * count : (half + 1) * count]:
             emit_prefetch(builder, builder.add(address, offset))
 
 

@@ -16,15 +16,18 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
+from detnewton.numerics.jit.intrinsics import emit_uncached_store
 from detnewton.numerics.jit.tile_intrinsics import (
     DOUBLES,
     emit_cell_store,
+    emit_conversion,
     emit_number_load,
     emit_switch,
+    emit_vector_load,
     select_lanes,
     unpack_position,
 )
-from detnewton.numerics.layout import ROW_KEY_MULTIPLIER, CellType, ValueType
+from detnewton.numerics.layout import CELL_SIZES, ROW_KEY_MULTIPLIER, CellType, ValueType
 
 FLOAT32_MAX = float(np.finfo(np.float32).max)
 _VECTOR_COUNT = 4
@@ -57,18 +60,32 @@ def read_value(_typing_context: Any, source: Any, index: Any) -> Any:
 
 @intrinsic  # type: ignore[untyped-decorator]
 def find_extremes(_typing_context: Any, source: Any, count: Any) -> Any:
-    """Return the minimum, the maximum, and a total that is NaN if a value is. `count` has whole row groups."""
+    """Return the minimum, the maximum, and whether a value is NaN. `count` is positive, and has whole row groups.
+
+    Unlike the other loops, it computes in the type of the values, of which a vector holds up to 8 times as many.
+    """
 
     def generate(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        minimum, maximum = _create_extremes(builder)
-        total = _Accumulator(builder, DOUBLES(None), builder.fadd)
-        with _loop_over_steps(builder, values[0].type.element(0), values[1]) as index:
-            vectors = _split_step(builder, _load_values(builder, values[0], index))
-            for accumulator in minimum, maximum, total:
-                accumulator.add_vectors(vectors)
-        return context.make_tuple(builder, signature.return_type, [item.reduce() for item in (minimum, maximum, total)])
+        (address, selector), count = cgutils.unpack_tuple(builder, values[0]), values[1]
+        extremes = [cgutils.alloca_once(builder, ir.DoubleType()) for _ in range(2)]
+        has_nan = cgutils.alloca_once_value(builder, cgutils.false_bit)
+        for value_type in emit_switch(builder, selector, ValueType):
+            element = _VALUE_ELEMENTS[value_type]
+            first = emit_vector_load(builder, address, count.type(0), ir.VectorType(element, _STEP.count))
+            accumulators = [_Accumulator(builder, first, partial(_select_extremes, builder, sign)) for sign in "<>"]
+            with _loop_over_steps(builder, count.type(0), count) as index:
+                numbers = emit_vector_load(builder, address, index, first.type)
+                for accumulator in accumulators:
+                    accumulator.add_vectors([numbers])
+                if not isinstance(element, ir.IntType):
+                    is_nan = builder.fcmp_unordered("uno", *_split_vector(builder, numbers, 2))
+                    builder.store(builder.or_(builder.load(has_nan), _is_any(builder, is_nan)), has_nan)
+            for accumulator, extreme in zip(accumulators, extremes, strict=True):
+                wide = emit_conversion(builder, accumulator.reduce_lanes(), ir.VectorType(ir.DoubleType(), 1))
+                builder.store(builder.extract_element(wide, count.type(0)), extreme)
+        return context.make_tuple(builder, signature.return_type, list(map(builder.load, [*extremes, has_nan])))
 
-    return types.UniTuple(types.float64, 3)(_SOURCE, types.int64), generate
+    return types.Tuple([types.float64, types.float64, types.boolean])(_SOURCE, types.int64), generate
 
 
 @intrinsic  # type: ignore[untyped-decorator]
@@ -77,13 +94,14 @@ def find_weighted_extremes(_typing_context: Any, source: Any, start: Any, stop: 
 
     def generate(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         source, start, stop, weights = values
-        minimum, maximum = _create_extremes(builder)
+        minimum = _Accumulator(builder, DOUBLES(math.inf), partial(_select_extremes, builder, "<"))
+        maximum = _Accumulator(builder, DOUBLES(-math.inf), partial(_select_extremes, builder, ">"))
         with _loop_over_steps(builder, start, stop) as index:
             numbers = _load_values(builder, source, index)
             factors = emit_number_load(builder, ir.DoubleType(), weights, index, _STEP)
             is_positive = builder.fcmp_ordered(">", factors, _STEP(None))
-            minimum.add_vectors(_split_step(builder, builder.select(is_positive, numbers, _STEP(math.inf))))
-            maximum.add_vectors(_split_step(builder, builder.select(is_positive, numbers, _STEP(-math.inf))))
+            minimum.add_vectors(_split_vector(builder, builder.select(is_positive, numbers, _STEP(math.inf))))
+            maximum.add_vectors(_split_vector(builder, builder.select(is_positive, numbers, _STEP(-math.inf))))
         return context.make_tuple(builder, signature.return_type, [minimum.reduce(), maximum.reduce()])
 
     return types.UniTuple(types.float64, 2)(_SOURCE, *[types.int64] * 3), generate
@@ -128,7 +146,7 @@ def write_runs(_typing_context: Any, source: Any, tiles: Any, positions: Any, sc
     `tiles` has the `TileField` values, `positions` those of the cells and of the rounding errors (or -1), and `scale`
     the shift and the unit. `rows` has the first row's index in its file, and the address of its weight (or 0 for 1).
     Return the weighted totals of `value - shift` and of its square, `hash_values`, and whether a cell underflowed.
-    The sums are computed while the stores drain.
+    The sums are computed while the stores drain. Values that already are their cells are copied without conversion.
     """
 
     def generate(context: Any, builder: Any, signature: Any, values: Any) -> Any:
@@ -159,26 +177,61 @@ def write_runs(_typing_context: Any, source: Any, tiles: Any, positions: Any, sc
                 is_lost = builder.and_(is_zero, builder.fcmp_ordered("!=", deviations, _STEP(None)))
                 builder.store(builder.or_(builder.load(has_underflow), _is_any(builder, is_lost)), has_underflow)
 
-        with cgutils.for_range(builder, tile_count) as loop, _loop_over_steps(builder, integer(0), row_count) as row:
-            index = builder.add(builder.mul(loop.index, row_count), row)
-            numbers = _load_values(builder, values[0], index)
-            content_hash.add_values(_split_step(builder, numbers))
-            deviations = builder.fsub(numbers, shifts)
+        def add_sums(index: Any, numbers: Any, deviations: Any) -> None:
+            content_hash.add_values(_split_vector(builder, numbers))
             builder.store(deviations, weighted)
             with builder.if_then(builder.icmp_signed("!=", weights, integer(0))):
                 factors = emit_number_load(builder, ir.DoubleType(), weights, index, _STEP)
                 builder.store(builder.fmul(factors, deviations), weighted)
-            total.add_vectors(_split_step(builder, builder.load(weighted)))
-            square_total.add_vectors(
-                _split_step(builder, builder.fmul(builder.load(weighted), deviations, flags=_FLAGS))
+            squares = builder.fmul(builder.load(weighted), deviations, flags=_FLAGS)
+            total.add_vectors(_split_vector(builder, builder.load(weighted)))
+            square_total.add_vectors(_split_vector(builder, squares))
+
+        @contextmanager
+        def loop_over_cells() -> Iterator[tuple[Any, Any, Any, Any]]:
+            """Yield the addresses of the tile and of the run, the row in the tile, and the index of the value."""
+            with cgutils.for_range(builder, tile_count) as loop:
+                tile, first_index = (
+                    builder.add(address, builder.mul(loop.index, stride)),
+                    builder.mul(loop.index, row_count),
+                )
+                with _loop_over_steps(builder, integer(0), row_count) as row:
+                    yield tile, unpack_position(builder, tile, position)[0], row, builder.add(first_index, row)
+
+        (source_address, value_type), (_, selector) = (
+            cgutils.unpack_tuple(builder, values[0]),
+            unpack_position(builder, address, position),
+        )
+        has_cell_type = cgutils.false_bit
+        for cell_type in CellType:
+            is_pair = builder.and_(
+                builder.icmp_signed("==", selector, integer(cell_type.value)),
+                builder.icmp_signed("==", value_type, integer(ValueType[cell_type.name].value)),
             )
-            tile = builder.add(address, builder.mul(loop.index, stride))
-            run, selector = unpack_position(builder, tile, position)
-            for cell_type in emit_switch(builder, selector, CellType):
-                if cell_type == CellType.FLOAT32:
-                    store_floats(tile, run, row, deviations)
-                else:
-                    emit_cell_store(builder, cell_type, run, row, deviations, is_uncached=True)
+            has_cell_type = builder.or_(has_cell_type, is_pair)
+        is_raw = builder.and_(
+            builder.fcmp_ordered("==", shift, shift.type(0)), builder.fcmp_ordered("==", unit, unit.type(1))
+        )
+        with builder.if_else(builder.and_(has_cell_type, is_raw)) as (copy_branch, conversion_branch):
+            with copy_branch:
+                for cell_type in emit_switch(builder, selector, CellType):
+                    size, element = CELL_SIZES[cell_type], _VALUE_ELEMENTS[ValueType[cell_type.name]]
+                    with loop_over_cells() as (_, run, row, index):
+                        cells = emit_vector_load(builder, source_address, index, ir.VectorType(element, _STEP.count))
+                        emit_uncached_store(
+                            builder, cells, builder.add(run, builder.mul(row, integer(size))), size * _STEP.count
+                        )
+                        numbers = emit_conversion(builder, cells, _STEP)
+                        add_sums(index, numbers, numbers)
+            with conversion_branch, loop_over_cells() as (tile, run, row, index):
+                numbers = _load_values(builder, values[0], index)
+                deviations = builder.fsub(numbers, shifts)
+                add_sums(index, numbers, deviations)
+                for cell_type in emit_switch(builder, selector, CellType):
+                    if cell_type == CellType.FLOAT32:
+                        store_floats(tile, run, row, deviations)
+                    else:
+                        emit_cell_store(builder, cell_type, run, row, deviations, is_uncached=True)
         results = [total.reduce(), square_total.reduce(), content_hash.total.reduce(), builder.load(has_underflow)]
         return context.make_tuple(builder, signature.return_type, results)
 
@@ -199,10 +252,15 @@ class _Accumulator:
             self._combine(self._builder.load(self._pointer), reduce(self._combine, vectors)), self._pointer
         )
 
-    def reduce(self) -> Any:
+    def reduce_lanes(self) -> Any:
+        """Return a vector of one lane."""
         vector = self._builder.load(self._pointer)
-        lanes = [self._builder.extract_element(vector, cgutils.intp_t(lane)) for lane in range(vector.type.count)]
-        return reduce(self._combine, lanes)
+        while vector.type.count > 1:
+            vector = self._combine(*_split_vector(self._builder, vector, 2))
+        return vector
+
+    def reduce(self) -> Any:
+        return self._builder.extract_element(self.reduce_lanes(), cgutils.intp_t(0))
 
 
 class _ContentHash:
@@ -238,9 +296,11 @@ def _load_values(builder: Any, source: Any, index: Any, result_type: Any = _STEP
     return builder.load(result)
 
 
-def _split_step(builder: Any, step: Any) -> list[Any]:
-    starts = range(0, _STEP.count, DOUBLES.count)
-    return [select_lanes(builder, step, step, range(start, start + DOUBLES.count)) for start in starts]
+def _split_vector(builder: Any, vector: Any, part_count: int = _VECTOR_COUNT) -> list[Any]:
+    count = vector.type.count // part_count
+    return [
+        select_lanes(builder, vector, vector, range(part * count, (part + 1) * count)) for part in range(part_count)
+    ]
 
 
 def _broadcast(builder: Any, value: Any, vector_type: Any) -> Any:
@@ -258,9 +318,8 @@ def _is_any(builder: Any, mask: Any) -> Any:
 
 
 def _select_extremes(builder: Any, operator: str, first: Any, second: Any) -> Any:
-    return builder.select(builder.fcmp_ordered(operator, first, second), first, second)
-
-
-def _create_extremes(builder: Any) -> tuple[_Accumulator, _Accumulator]:
-    minimum = _Accumulator(builder, DOUBLES(math.inf), partial(_select_extremes, builder, "<"))
-    return minimum, _Accumulator(builder, DOUBLES(-math.inf), partial(_select_extremes, builder, ">"))
+    """Bytes are unsigned."""
+    compare = builder.fcmp_ordered
+    if isinstance(element := first.type.element, ir.IntType):
+        compare = builder.icmp_unsigned if element.width == 8 else builder.icmp_signed
+    return builder.select(compare(operator, first, second), first, second)

@@ -130,12 +130,12 @@ def store_column(builder: np.ndarray, column: int, value_type: int, address: int
 
 @compile_kernel()
 def _find_range(parts: Parts) -> tuple[float, float, bool]:
-    """Return the extremes of all rows, and whether a value is NaN. Infinities or overflow may also set the latter."""
+    """Return the extremes of all rows, and whether a value is NaN."""
     lowest, highest, has_nan = np.inf, -np.inf, False
     for source, _, count in parts:
-        minimum, maximum, total = find_extremes(source, count)
-        lowest, highest = min(lowest, minimum), max(highest, maximum)
-        has_nan |= total != total
+        if count:
+            minimum, maximum, is_invalid = find_extremes(source, count)
+            lowest, highest, has_nan = min(lowest, minimum), max(highest, maximum), has_nan or is_invalid
     return lowest, highest, has_nan
 
 

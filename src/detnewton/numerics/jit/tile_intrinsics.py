@@ -44,13 +44,23 @@ def select_lanes(builder: Any, first: Any, second: Any, lanes: range | list[int]
     return builder.shuffle_vector(first, second, ir.VectorType(ir.IntType(32), len(lanes))(list(lanes)))
 
 
-def emit_number_load(builder: Any, element: Any, address: Any, index: Any, result_type: Any) -> Any:
-    """Load numbers of the type `element` from `index` on, as the float vector `result_type`. Bytes are unsigned."""
+def emit_vector_load(builder: Any, address: Any, index: Any, vector_type: Any) -> Any:
+    """Load a vector from element `index` of the array at `address`, which may be unaligned."""
+    element = vector_type.element
     pointer = builder.gep(builder.inttoptr(address, element.as_pointer()), [index], source_etype=element)
-    stored_type = ir.VectorType(element, result_type.count)
-    numbers = builder.load(builder.bitcast(pointer, stored_type.as_pointer()), align=1)
-    if not isinstance(element, ir.IntType):
-        return numbers if stored_type == result_type else builder.fpext(numbers, result_type)
+    return builder.load(builder.bitcast(pointer, vector_type.as_pointer()), align=1)
+
+
+def emit_number_load(builder: Any, element: Any, address: Any, index: Any, result_type: Any) -> Any:
+    """Load numbers of the type `element` from `index` on, as the float vector `result_type`."""
+    numbers = emit_vector_load(builder, address, index, ir.VectorType(element, result_type.count))
+    return emit_conversion(builder, numbers, result_type)
+
+
+def emit_conversion(builder: Any, numbers: Any, result_type: Any) -> Any:
+    """Return the vector `numbers` as the float vector `result_type`. Bytes are unsigned."""
+    if not isinstance(element := numbers.type.element, ir.IntType):
+        return numbers if numbers.type == result_type else builder.fpext(numbers, result_type)
     if element.width < 32:
         extend = builder.zext if element.width == 8 else builder.sext
         numbers = extend(numbers, ir.VectorType(ir.IntType(32), result_type.count))

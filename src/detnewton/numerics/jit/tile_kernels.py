@@ -2,11 +2,11 @@
 
 import numpy as np
 
-from detnewton.numerics.jit.intrinsics import allocate_stack
-from detnewton.numerics.jit.kernels import PREFETCH_COLUMN_COUNT, compile_kernel, prefetch_run, unpack_tiles
+from detnewton.numerics.jit.intrinsics import allocate_stack, prefetch_line
+from detnewton.numerics.jit.kernels import compile_kernel, prefetch_run, unpack_tiles
 from detnewton.numerics.jit.memory_access import copy_bytes, load_item, store_value
-from detnewton.numerics.jit.tile_intrinsics import RUN_BUFFER_BYTES, copy_cell, read_run
-from detnewton.numerics.layout import CellType, Statistic
+from detnewton.numerics.jit.tile_intrinsics import RUN_BUFFER_BYTES, copy_cell, get_cell_size, read_run
+from detnewton.numerics.layout import CELL_TYPE_BITS, CellType, Statistic
 
 _MAX_INT64 = 2**63 - 1
 _BATCH_ROW_COUNT = 64
@@ -48,9 +48,12 @@ def copy_rows(
             store_value(batch + 32 * k + 24, target_row % target_row_count)
         for j in range(len(positions)):
             position, target_position = positions[j], target_positions[j]
+            following = positions[min(j + 1, len(positions) - 1)]
+            offset, size = following >> CELL_TYPE_BITS, get_cell_size(following)
             for k in range(count):
                 tile, row = load_item(batch, 4 * k, np.int64), load_item(batch, 4 * k + 1, np.int64)
                 target_tile, target_row = load_item(batch, 4 * k + 2, np.int64), load_item(batch, 4 * k + 3, np.int64)
+                prefetch_line(tile + offset + row * size)
                 copy_cell(tile, position, row, target_tile, target_position, target_row)
 
 
@@ -86,7 +89,9 @@ def summarize_columns(
     for t in range(tile_count):
         tile, start = address + t * stride, t * row_count
         for j in range(len(positions)):
-            prefetch_run(tile, positions[min(j + PREFETCH_COLUMN_COUNT, len(positions) - 1)], row_count)
+            prefetch_run(tile + stride, positions[j], row_count)
+            if error_positions[j] >= 0:
+                prefetch_run(tile + stride, error_positions[j], row_count)
             cells, column = read_run(tile, positions[j], row_count, buffer), statistics[j]
             errors = read_run(tile, error_positions[j], row_count, zeros) if error_positions[j] >= 0 else no_errors
             _sum_cells(cells, errors, weights[start:], click_weights[start:], column)
