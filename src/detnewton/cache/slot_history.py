@@ -1,15 +1,15 @@
 """Predicts the size of a chunk's tiles, which depends on its values, from the chunks that were loaded before it."""
 
+import math
 from collections import deque
 
 from detnewton.numerics.layout import SLOT_BYTES
 from detnewton.numerics.row_block import SlotBudget
 from detnewton.numerics.split_rows import SplitRows
+from detnewton.numerics.tiles import MIN_PANEL_COUNT
 
 _CHUNK_COUNT = 32
 _MAX_MODEL_COUNT = 256
-_SLACK_DIVISOR = 16
-"""A limit exceeds the largest recent slot count by one slot for this many features."""
 
 
 class SlotHistory:
@@ -32,5 +32,5 @@ class SlotHistory:
         """`max_slot_count` follows from the columns' types. With `is_limited`, the budget may have a lower limit."""
         if (counts := self._counts.get(feature_names)) is None:
             return None
-        limit = max(counts) + len(feature_names) // _SLACK_DIVISOR + 1
+        limit = max(counts) + math.ceil(len(feature_names) / MIN_PANEL_COUNT)  # At least one more panel.
         return SlotBudget(min(counts[-1], max_slot_count), limit if is_limited and limit < max_slot_count else None)

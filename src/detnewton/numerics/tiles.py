@@ -23,8 +23,10 @@ _CELL_TYPE_MASK = 2**CELL_TYPE_BITS - 1
 _CELL_DTYPES = [np.dtype(cell_type.name.lower()) for cell_type in CellType]
 _TILE_BYTES = 250 * 1024
 """If every cell is float32. Two tiles fit the L2 cache."""
-_PANEL_COUNT = 32
-"""If every cell is float32. Hardware prefetchers follow about this many streams. Larger panels waste more slots."""
+_MAX_STRIDE = 16 * 1024
+"""Memory is read faster in longer pieces, up to about this size."""
+MIN_PANEL_COUNT = 8
+"""If every cell is float32. It limits the unused slots of the last panel."""
 _MIN_STAGGERED_TILE_COUNT = 32
 
 
@@ -167,7 +169,10 @@ def plan_panels(row_count: int, feature_count: int) -> PanelShape:
         round_up(row_count, ROW_GROUP_SIZE),
         MAX_TILE_ROW_COUNT,
     )
-    return PanelShape(math.ceil(row_count / tile_row_count), tile_row_count, math.ceil(feature_count / _PANEL_COUNT))
+    max_slot_count = min(math.ceil(feature_count / MIN_PANEL_COUNT), _MAX_STRIDE // (SLOT_BYTES * tile_row_count))
+    # Of similar sizes, the one that leaves the fewest slots unused if every cell is float32.
+    slot_count = min(range(max_slot_count, 2 * max_slot_count // 3, -1), key=lambda count: -feature_count % count)
+    return PanelShape(math.ceil(row_count / tile_row_count), tile_row_count, slot_count)
 
 
 def allocate_aligned(shape: tuple[int, ...], dtype: type) -> np.ndarray:
