@@ -67,6 +67,7 @@
 - [CSV dialects](csv-dialects.md)
 - [A generator that 800 machines can run in place](synthetic-data.md)
 - [A pattern gives each snapshot name one logical time](snapshot-patterns.md)
+- [Sealing a snapshot once](sealed-manifest.md)
 - [Stating the time of a recurring name](stated-times.md)
 - [One authority for each shard's files](shard-registrations.md)
 - [Metadata that lists a directory's current files](table-metadata.md)
@@ -82,6 +83,9 @@
 - [Unfit hours in `train`, and units from labels](train-windows.md)
 - [The release gate](release-gate.md)
 - [Missing values and categorical columns](encoding.md)
+- [Parts of a file keep its row groups whole](whole-row-groups.md)
+- [A warm hour loads with the previous encoding, and checks it](encoding-reuse.md)
+- [`train --warm-start` takes a coarse Hessian first](warm-start-without-a-reference.md)
 - [One meaning for a cell](cell-meaning.md)
 - [Scoring large files](file-scoring.md)
 - [Scoring short, wide frames](frame-scoring.md)
@@ -127,6 +131,7 @@
 - [Replicas with different releases](mixed-releases.md)
 - [The control state is stored under the archive's head](documents-under-the-head.md)
 - [Cluster identity and proven backups](cluster-identity.md)
+- [Only a command creates a history](explicit-bootstrap.md)
 - [One importer for the state of earlier releases](state-importer.md)
 - [Evicting a silent replica](eviction.md)
 - [Catching up with a year of entries](bulk-catch-up.md)
