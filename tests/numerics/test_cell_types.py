@@ -176,8 +176,9 @@ def test_narrow_cells_take_less_memory():
     row_count, generator = 20_000, np.random.default_rng(0)
     flags, counts = generator.integers(2, size=(64, row_count)), generator.integers(1000, size=(32, row_count))
     block, _ = build_block(np.vstack([flags, counts]).astype(np.float64), draw_roles(generator, row_count, False))
-    assert 128 <= block.tiles.byte_count / row_count <= 1.05 * 128
-    assert SplitRows([block], 96).byte_count / row_count <= 1.05 * 128 + 64
+    max_byte_count = 128 + 96 / 2  # Half a byte for each feature may be unused.
+    assert 128 <= block.tiles.byte_count / row_count <= max_byte_count
+    assert SplitRows([block], 96).byte_count / row_count <= max_byte_count + 64
 
 
 @pytest.mark.skipif(

@@ -231,7 +231,7 @@ def test_validation_without_holdout_uses_a_sample_of_each_class():
     rows, points = generate_rows(150_000, 1), generate_points(1, 1)
     split = build_split_rows(**rows)
     scores = evaluate_split(split, points, row_count=150_000)[3]
-    samples = [(part.block.first_row, row_sample.sample_rows(part.block, 3)) for part in split.slices]
+    samples = [(part.block.first_row, row_sample.sample_rows(part.block, 3)) for part in split.sections]
     indices = np.concatenate([first_row + sample.rows for first_row, sample in samples])
     multiplicities = np.concatenate([sample.multiplicities for _, sample in samples])
     sampled = {name: array[indices] for name, array in rows.items()}
@@ -247,6 +247,17 @@ def test_validation_without_holdout_uses_a_sample_of_each_class():
     assert_allclose(scores[:, 1], compute_expected(*rows.values(), points)[0], rtol=0.01)
     assert_allclose(np.bincount(indices // 15_000, multiplicities), 15_000, rtol=0.02)
     assert_allclose(scores[:, 1], compute_expected(*sampled.values(), points)[0], rtol=1e-6)
+
+
+def test_held_out_scores_cover_every_section():
+    rows, points = generate_rows(600_001, 1), generate_points(1, 1)
+    is_held_out = np.random.default_rng(0).random(600_001) < 0.1
+    split = build_split_rows(**rows, is_held_out=is_held_out)
+    assert len(split.slices) > len(split.sections) > 2
+    scores = evaluate_split(split, points, held_out_unit=rows["weights"][is_held_out].sum())[3]
+    assert scores[0, 0] == is_held_out.sum()
+    held_out = {name: array[is_held_out] for name, array in rows.items()}
+    assert_allclose(scores[:, 1], compute_expected(*held_out.values(), points)[0], rtol=1e-6)
 
 
 def test_sampled_hessian_keeps_the_total_curvature_and_estimates_the_rest():
