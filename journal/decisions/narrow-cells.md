@@ -39,4 +39,23 @@ float32, and the rounding errors of 64-bit columns in a second set of tiles. For
 
 A KVM guest on an AMD Zen 5 whose other cores were busy (load average 70 to 100), so differences below 15% mean nothing.
 
-MEASUREMENTS
+CPU seconds for 1e9 cells on one core, the best of 5 to 15 runs on blocks of 68M cells. "Spark" has 160 flags, 80 counts of 1 byte, 40 of 2 bytes and 120 doubles.
+
+| | Spark, 0.5.1 | Now | 400 of float32, 0.5.1 | Now | 100 of float32, 0.5.1 | Now |
+|---|---|---|---|---|---|---|
+| GB | 5.3 | 3.3 | 4.1 | 4.1 | 4.0 | 4.0 |
+| Store | 0.9 to 1.3 | 0.30 to 0.34 | 0.27 to 0.35 | 0.25 to 0.35 | 0.34 to 0.41 | 0.33 to 0.44 |
+| Gradient at one point | 0.22 to 0.24 | 0.19 to 0.22 | 0.16 to 0.18 | 0.18 to 0.19 | 0.16 to 0.19 | 0.20 to 0.23 |
+
+The narrow gradient is bound by its conversions to float64: from L2 it takes 0.13 to 0.18 s. So it gains far less than its bytes suggest.
+
+| Change | Before | After |
+|---|---|---|
+| Extremes in the values' own type, and copying values that already are their cells | Store: Spark 0.49, float32 0.44 | 0.30, 0.30 |
+| Prefetching runs in the order of their addresses, not those being read | Gradient, 100 features: 0.285 | 0.238 |
+| Panels of 13 KiB in place of 4 KiB | The same: 0.235 to 0.267 | 0.196 to 0.227 |
+| Prefetching the next tile's run in `summarize_columns` | Spark: 0.64 | 0.30 to 0.40; 0.5.1 had 0.30 |
+| Prefetching the next column's cell in `copy_rows` | Every 50th row: 0.23 | 0.09; 0.5.1 had 0.10 |
+
+These gained nothing: prefetching into L2 only, prefetching one run at a time, tiles of 64 or 400 KiB, and widening integers to 64 bits before their conversion,
+which LLVM undoes. The first guess, that the panel size does not matter, came from a run at 400 features only.

@@ -254,7 +254,7 @@ def test_held_out_scores_cover_every_section():
     is_held_out = np.random.default_rng(0).random(600_001) < 0.1
     split = build_split_rows(**rows, is_held_out=is_held_out)
     assert len(split.slices) > len(split.sections) > 2
-    scores = evaluate_split(split, points, held_out_unit=rows["weights"][is_held_out].sum())[3]
+    scores = evaluate_split(split, points)[3]
     assert scores[0, 0] == is_held_out.sum()
     held_out = {name: array[is_held_out] for name, array in rows.items()}
     assert_allclose(scores[:, 1], compute_expected(*held_out.values(), points)[0], rtol=1e-6)

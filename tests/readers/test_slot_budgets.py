@@ -47,16 +47,16 @@ def test_flags_stored_as_doubles_fill_the_limit_with_1_byte_cells(tmp_path):
 
 
 def test_chunks_that_exceed_the_prediction_are_loaded_whole(tmp_path, monkeypatch):
-    generator, refusals, store_addresses = np.random.default_rng(0), [], RowBlockBuilder.store_addresses
+    generator, refusals, store_columns = np.random.default_rng(0), [], RowBlockBuilder.store_columns
 
-    def record_refusals(builder, sources):
+    def record_refusals(builder, *arguments):
         try:
-            return store_addresses(builder, sources)
+            return store_columns(builder, *arguments)
         except TilesFullError as error:
             refusals.append(str(error))
             raise
 
-    monkeypatch.setattr(RowBlockBuilder, "store_addresses", record_refusals)
+    monkeypatch.setattr(RowBlockBuilder, "store_columns", record_refusals)
     files = [draw_flags(generator)] * 24 + [generator.random((len(NAMES), ROW_COUNT))] * 2
     sources = [write_source(tmp_path / f"{index}.parquet", values) for index, values in enumerate(files)]
     pipeline = SplitPipeline(60 * 10**6, 1, lambda: None)

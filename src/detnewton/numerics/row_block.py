@@ -302,7 +302,7 @@ class RowBlockBuilder:
         self.descriptor[list(fields)] = list(fields.values())
 
     def store_columns(self, columns: Sequence[int], arrays: Sequence[np.ndarray]) -> None:
-        """Store contiguous `arrays` of any `ValueType`; raise `InvalidValueError` if a value is out of range."""
+        """Store contiguous `arrays` of any `ValueType`, or raise `InvalidValueError` or `TilesFullError`."""
         row_count, sources = self._block.row_count, []
         for column, values in zip(columns, arrays, strict=True):
             if values.shape != (row_count,) or values.dtype not in _VALUE_TYPES or not values.flags.c_contiguous:
@@ -311,19 +311,12 @@ class RowBlockBuilder:
                     "contiguous numbers"
                 )
             sources.append((values.ctypes.data, _VALUE_TYPES[values.dtype], column))
-        if self.store_addresses(np.array(sources, np.int64).reshape(-1, 3)):
-            raise InvalidValueError(f"a value in columns {columns} is not finite or exceeds {MAX_MAGNITUDE}")
-
-    def store_addresses(self, sources: np.ndarray) -> list[int]:
-        """Each row of `sources` has the address of a column's values, their `ValueType`, and the column.
-
-        Return the columns that have a value out of range, or raise `TilesFullError`.
-        """
         is_stored = np.zeros(len(sources), np.uint8)
-        call_kernel("store_columns", self.descriptor, sources, is_stored)
+        call_kernel("store_columns", self.descriptor, np.array(sources, np.int64).reshape(-1, 3), is_stored)
         if self.descriptor[BuilderField.SLOT_COUNT] > (max_count := self.descriptor[BuilderField.MAX_SLOT_COUNT]):
             raise TilesFullError(f"the columns need more than {max_count} slots")
-        return list(map(int, sources[is_stored == 0, 2]))
+        if not is_stored.all():
+            raise InvalidValueError(f"a value in columns {columns} is not finite or exceeds {MAX_MAGNITUDE}")
 
     def finish_block(self) -> RowBlock:
         """Return the complete block. Call it once, after every column is stored."""
