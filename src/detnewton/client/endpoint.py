@@ -15,6 +15,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from detnewton.api import ErrorBody
+from detnewton.concurrency.addresses import open_connection
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.security.tls import create_client_context, validate_token_destination
 
@@ -124,10 +125,13 @@ class Endpoint:
 
     def _create_connection(self, connect_seconds: float) -> http.client.HTTPConnection:
         if self._ssl_context is None:
-            return http.client.HTTPConnection(self._host, self._port or 80, timeout=connect_seconds)
-        return http.client.HTTPSConnection(
-            self._host, self._port or 443, timeout=connect_seconds, context=self._ssl_context
-        )
+            connection = http.client.HTTPConnection(self._host, self._port or 80, timeout=connect_seconds)
+        else:
+            connection = http.client.HTTPSConnection(
+                self._host, self._port or 443, timeout=connect_seconds, context=self._ssl_context
+            )
+        connection._create_connection = open_connection  # type: ignore[attr-defined]
+        return connection
 
     def _exchange_messages(
         self, connection: http.client.HTTPConnection, request: _HttpRequest, response_seconds: float

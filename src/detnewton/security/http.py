@@ -1,19 +1,45 @@
 """Bearer-token authentication for aiohttp servers and clients."""
 
 import logging
+import socket
+import ssl
 from collections.abc import Iterable
 from pathlib import Path
 
 import aiohttp
 import msgspec
 from aiohttp import hdrs, web
+from aiohttp.abc import AbstractResolver, ResolveResult
 from aiohttp.http import HttpProcessingError
 
+from detnewton.concurrency.addresses import resolve_host
+from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.security.credentials import NodeCredentials
 from detnewton.security.tls import create_client_context, validate_token_destination
 
 _LINGERING_SECONDS = 2.0
 """How long the rest of a refused request's body is read and discarded, so that its sender can receive the refusal."""
+_DNS_CACHE_SECONDS = 1
+"""It only limits the rate of lookups. Each second delays the connections to a replica that has a new address."""
+
+
+class _LastAddressResolver(AbstractResolver):
+    async def resolve(
+        self, host: str, port: int = 0, family: socket.AddressFamily = socket.AF_UNSPEC
+    ) -> list[ResolveResult]:
+        flags = socket.AI_NUMERICHOST | socket.AI_NUMERICSERV
+        return [
+            ResolveResult(hostname=host, host=address.ip, port=port, family=address.family, proto=0, flags=flags)
+            for address in await run_in_daemon_thread(resolve_host, host)
+        ]
+
+    async def close(self) -> None:
+        pass
+
+
+def create_connector(context: ssl.SSLContext | bool) -> aiohttp.TCPConnector:
+    """Return a connector to other nodes, which keeps their last addresses while DNS fails."""
+    return aiohttp.TCPConnector(ssl=context, limit=0, resolver=_LastAddressResolver(), ttl_dns_cache=_DNS_CACHE_SECONDS)
 
 
 def create_runner(application: web.Application, shutdown_seconds: float) -> web.AppRunner:
@@ -66,7 +92,7 @@ def create_session(
         validate_token_destination(url)
     context = create_client_context(ca_certificate_path) if ca_certificate_path else True
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=context, limit=0),
+        connector=create_connector(context),
         headers={hdrs.AUTHORIZATION: f"Bearer {token}"},
         cookie_jar=aiohttp.DummyCookieJar(),
         request_class=request_class,
