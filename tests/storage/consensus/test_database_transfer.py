@@ -284,6 +284,17 @@ async def test_unconfirmed_copy_stops_long_before_its_next_snapshot(monkeypatch)
         await runner.MemberRunner(config, member, Mock(), Mock(), Mock(), comparer)._monitor_database()
 
 
+async def test_member_stops_for_a_differing_hash_and_never_for_one_that_was_not_fetched(monkeypatch):
+    monkeypatch.setattr(runner, "wait_for_event", AsyncMock())
+    member = Mock()
+    member.database_origin.is_copy.return_value, member.database_origin.is_own.return_value = False, True
+    comparisons = [DatabaseComparison()] * 1000 + [DatabaseComparison(differing_names=["b"])] * 2
+    config, comparer = Mock(timeouts=ConsensusTimeouts()), Mock(compare_databases=AsyncMock(side_effect=comparisons))
+    with pytest.raises(runner.MemberError, match="differs from that of b"):
+        await runner.MemberRunner(config, member, AsyncMock(), Mock(), Mock(), comparer)._monitor_database()
+    assert comparer.compare_databases.await_count == len(comparisons)
+
+
 def test_file_system_without_hard_links_is_named(tmp_path, monkeypatch):
     monkeypatch.setattr(Path, "hardlink_to", Mock(side_effect=PermissionError(errno.EPERM, "not permitted")))
     with pytest.raises(DetnewtonError, match="must be on a file system with hard links"):

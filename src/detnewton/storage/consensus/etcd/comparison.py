@@ -19,6 +19,7 @@ import aiohttp
 import msgspec
 
 from detnewton.config.consensus import ConsensusConfig
+from detnewton.security.http import create_connector
 from detnewton.security.tls import TlsFiles, create_client_context
 from detnewton.storage.consensus.etcd.gateway import Member
 from detnewton.storage.consensus.etcd.member import EtcdMember
@@ -186,5 +187,5 @@ async def open_comparer(
 ) -> AsyncIterator[DatabaseComparer]:
     context = create_client_context(tls.ca_certificate_path)
     context.load_cert_chain(tls.certificate_path, tls.key_path)
-    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context)) as session:
+    async with aiohttp.ClientSession(connector=create_connector(context)) as session:
         yield DatabaseComparer(config, member, store, session, query_witness, membership)

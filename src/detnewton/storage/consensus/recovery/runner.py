@@ -209,10 +209,15 @@ class MemberRunner:
                 await self._store.submit_proposal(request)
 
     async def _monitor_database(self) -> NoReturn:
-        """Stop a member that has a quorum, but whose database no majority confirms. Time is counted in comparisons."""
-        interval, difference_count, unconfirmed_seconds = self._timeouts.unresponsive_member / 2, 0, 0.0
+        """Stop a member whose database differs from another's, unless a majority confirms it.
+
+        A hash that could not be fetched shows nothing about the database, so it stops no member that serves.
+        """
+        difference_count = copy_comparison_count = 0
         while True:
-            await wait_for_event(self._copy_arrival, self._timeouts.raft_election if unconfirmed_seconds else interval)
+            is_suspect = difference_count > 0 or copy_comparison_count > 0
+            interval = self._timeouts.raft_election if is_suspect else self._timeouts.unresponsive_member / 2
+            await wait_for_event(self._copy_arrival, interval)
             self._copy_arrival.clear()
             try:
                 comparison = await self._confirm_database()
@@ -222,13 +227,12 @@ class MemberRunner:
                 with suppress(StoreUnavailableError):  # A corrupt value is recorded, and ends `_monitor_member`.
                     await self._store.verify_checksums()
             if comparison.is_confirmed:
-                difference_count, unconfirmed_seconds = 0, 0.0
+                difference_count = copy_comparison_count = 0
                 continue
             difference_count += bool(comparison.differing_names)
-            # A copy serves nothing, and may wait longer: a restart would end its continuity, and need every replica.
-            copy_seconds = self._timeouts.unresponsive_member / _COPY_COMPARISON_LIMIT
-            unconfirmed_seconds += copy_seconds if self._member.database_origin.is_copy() else self._timeouts.read
-            if difference_count >= _DIFFERENCE_LIMIT or unconfirmed_seconds > self._timeouts.unresponsive_member:
+            # A copy serves nothing, and waits long: a restart would end its continuity, and need every replica.
+            copy_comparison_count += self._member.database_origin.is_copy()
+            if difference_count >= _DIFFERENCE_LIMIT or copy_comparison_count > _COPY_COMPARISON_LIMIT:
                 raise MemberError(comparison.describe_failure())
 
     async def _announce_initial_members(self, start: Bootstrap) -> None:
