@@ -12,6 +12,7 @@ import aiohttp
 import msgspec
 
 from detnewton.api import ErrorCode, Health
+from detnewton.concurrency.coalescing import ReadCoalescer
 from detnewton.config.coordinator import CoordinatorConfig
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.control.errors import ApiError
@@ -37,6 +38,8 @@ HEALTH_PATH = "/peer/v1/coordinator/health"
 REACHABILITY_PATH = "/peer/v1/coordinator/reachability"
 PEER_TIMEOUT_SECONDS = 1.0
 PEER_TIMEOUT = aiohttp.ClientTimeout(total=PEER_TIMEOUT_SECONDS)
+PEER_READ_INTERVAL_SECONDS = 0.1
+"""While a peer does not answer, this is the interval between requests for one path."""
 CONFIRMATION_RETRY_SECONDS = 0.1
 CLOCK_POLL_SECONDS = 1.0
 UNANSWERED_SECONDS = 5.0
@@ -73,9 +76,17 @@ class Replica:
     """Both are set with `log`."""
     _last_answer: tuple[LiveState, float] | None = None
     """The leader's last live state, and its monotonic time."""
+    _peer_reads: ReadCoalescer[tuple[str, str], _PeerResponse | None] = field(init=False)
+    """By a peer's name and a path."""
     _unanswered_since: float = math.inf
     _root_probe: RootProbe = field(default_factory=RootProbe)
     _mount_probe: MountProbe = field(default_factory=MountProbe)
+
+    def __post_init__(self) -> None:
+        # Any number of readers can ask for the status at once, and each request to a peer needs a descriptor.
+        self._peer_reads = ReadCoalescer(
+            lambda query: self._request_peer(*query), retry_interval=PEER_READ_INTERVAL_SECONDS
+        )
 
     async def run(self) -> None:
         """Recover, then follow the store and campaign. Runs until it is cancelled."""
@@ -227,7 +238,8 @@ class Replica:
         return {self.identity.name: own} | {name: msgspec.json.decode(body, type=Reachability) for name, body in pairs}
 
     async def _fetch_from_peer(self, name: str, path: str) -> bytes | None:
-        return response.body if (response := await self._request_peer(name, path)) else None
+        response = await self._peer_reads.read_shared((name, path))
+        return response.body if response else None
 
     async def _request_peer(self, name: str, path: str) -> _PeerResponse | None:
         try:

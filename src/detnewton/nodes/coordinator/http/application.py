@@ -14,6 +14,7 @@ from detnewton.control.errors import ApiError
 from detnewton.errors import InputError
 from detnewton.nodes.coordinator.http import bootstrap, coefficients, models, monitoring, replicas, retrains
 from detnewton.nodes.coordinator.http.call import Call, create_error_response, create_json_response, decode_call
+from detnewton.nodes.coordinator.http.connections import CONNECTION_LIMITER
 from detnewton.nodes.coordinator.http.forwarding import WriteHandler, run_on_leader
 from detnewton.nodes.coordinator.leadership.term import UNAVAILABLE_ERRORS
 from detnewton.nodes.coordinator.replica import HEALTH_PATH, LIVE_STATE_PATH, REACHABILITY_PATH, Replica
@@ -122,6 +123,8 @@ def _authorize_request(request: web.Request, credentials: ReplicaCredentials, al
         raise ApiError(ErrorCode.UNAUTHENTICATED, "the bearer token is missing or invalid")
     if role not in allowed_roles:
         raise ApiError(ErrorCode.FORBIDDEN, f"this request needs the {allowed_roles[0]} token, not the {role} token")
+    if role is not Role.READER:
+        request.app[CONNECTION_LIMITER].protect_connection(request)
 
 
 def _create_middleware(replica: Replica, credentials: ReplicaCredentials) -> Middleware:

@@ -2,8 +2,9 @@
 
 import asyncio
 import os
-from contextlib import suppress
-from io import FileIO
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from aiohttp import hdrs, web
@@ -28,26 +29,43 @@ class FileSender:
 
     def __init__(self) -> None:
         self._lock = asyncio.Lock()
-        self._download_count = 0
+        self._descriptors: dict[int, int] = {}
+        self._download_counts: Counter[int] = Counter()
+        """Both are by inode."""
 
     async def send_file(self, request: web.Request, path: Path) -> web.StreamResponse:
         response = web.StreamResponse(headers=_HEADERS)
-        with path.open("rb", buffering=0) as file, suppress(ConnectionError):
-            response.content_length, response.etag = os.fstat(file.fileno()).st_size, path.name
+        with self._open_shared_file(path) as descriptor, suppress(ConnectionError):
+            response.content_length, response.etag = os.fstat(descriptor).st_size, path.name
             await response.prepare(request)
-            self._download_count += 1
-            try:
-                while chunk := await self._read_chunk(file):
-                    await response.write(chunk)
-                    del chunk
-            finally:
-                self._download_count -= 1
+            offset = 0
+            while chunk := await self._read_chunk(descriptor, offset):
+                offset += len(chunk)
+                await response.write(chunk)
+                del chunk
         return response
 
-    async def _read_chunk(self, file: FileIO) -> bytes:
+    @contextmanager
+    def _open_shared_file(self, path: Path) -> Iterator[int]:
+        """Yield the one descriptor of all downloads of a file, so that a reader needs none beside its connection."""
+        descriptor = os.open(path, os.O_RDONLY)
+        inode = os.fstat(descriptor).st_ino  # A repair replaces the file at `path`.
+        if self._descriptors.setdefault(inode, descriptor) != descriptor:
+            os.close(descriptor)
+        self._download_counts[inode] += 1
+        try:
+            yield self._descriptors[inode]
+        finally:
+            self._download_counts[inode] -= 1
+            if not self._download_counts[inode]:
+                del self._download_counts[inode]
+                os.close(self._descriptors.pop(inode))
+
+    async def _read_chunk(self, descriptor: int, offset: int) -> bytes:
         async with self._lock:
             await asyncio.sleep(0)
-        return file.read(min(max(_PASS_BYTES // self._download_count, _MIN_CHUNK_BYTES), _MAX_CHUNK_BYTES))
+        byte_count = min(max(_PASS_BYTES // self._download_counts.total(), _MIN_CHUNK_BYTES), _MAX_CHUNK_BYTES)
+        return os.pread(descriptor, byte_count, offset)
 
 
 FILE_SENDER = web.AppKey("file_sender", FileSender)

@@ -5,17 +5,20 @@ would block the loop for seconds and all time out. See journal/decisions/many-re
 """
 
 import asyncio
+import resource
 import select
 import socket
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from functools import partial
+from http import HTTPStatus
 from ssl import SSLContext
 
 from aiohttp import web
 
 from detnewton.concurrency.tasks import run_in_background, run_periodically, start_task
 from detnewton.errors import InputError
+from detnewton.nodes.coordinator.http.connections import CONNECTION_LIMITER, ConnectionLimiter
 from detnewton.security.http import create_runner
 
 LISTEN_BACKLOG = 4096
@@ -29,6 +32,14 @@ _ACCEPT_RETRY_SECONDS = 0.1
 async def serve_http(
     application: web.Application, host: str, port: int, ssl_context: SSLContext | None
 ) -> AsyncIterator[None]:
+    limiter = application[CONNECTION_LIMITER] = ConnectionLimiter(resource.getrlimit(resource.RLIMIT_NOFILE)[0])
+
+    async def protect_websocket(request: web.Request, response: web.StreamResponse) -> None:
+        """Only an authenticated worker or relay gets one."""
+        if response.status == HTTPStatus.SWITCHING_PROTOCOLS:
+            limiter.protect_connection(request)
+
+    application.on_response_prepare.append(protect_websocket)
     runner = create_runner(application, SHUTDOWN_SECONDS)
     await runner.setup()
     async with AsyncExitStack() as stack:
@@ -39,7 +50,7 @@ async def serve_http(
             for family, _, _, _, address in set(addresses):
                 listener = stack.enter_context(socket.create_server(address, family=family, backlog=LISTEN_BACKLOG))
                 listener.setblocking(False)
-                accept = partial(_accept_connections, listener, runner.server, ssl_context)
+                accept = partial(_accept_connections, listener, runner.server, ssl_context, limiter)
                 await stack.enter_async_context(
                     run_in_background(run_periodically("accepting a connection", accept, _ACCEPT_RETRY_SECONDS))
                 )
@@ -48,7 +59,9 @@ async def serve_http(
         yield
 
 
-async def _accept_connections(listener: socket.socket, server: web.Server, ssl_context: SSLContext | None) -> None:
+async def _accept_connections(
+    listener: socket.socket, server: web.Server, ssl_context: SSLContext | None, limiter: ConnectionLimiter
+) -> None:
     while True:
         for _ in range(_ACCEPT_BATCH_SIZE):
             try:
@@ -58,6 +71,7 @@ async def _accept_connections(listener: socket.socket, server: web.Server, ssl_c
             if ssl_context is not None and _is_closed_by_peer(connection):
                 connection.close()
             else:
+                limiter.add_connection(connection)
                 start_task(_start_connection(connection, server, ssl_context))
         await asyncio.sleep(0)
 
