@@ -59,4 +59,7 @@ for source in (source for volume in volumes for source in volume.get("projected"
     assert {item["key"] for item in reference["items"]} == objects[kind.lower(), reference["name"]]["data"].keys()
 '
 kubectl get jobs,statefulsets,deployments,poddisruptionbudgets,persistentvolumeclaims,services
+kubectl get job clicks-bootstrap
+helm upgrade clicks deploy/helm/detnewton --namespace ml --reuse-values
+[ -z "$(kubectl get jobs --output name)" ]
 echo "the chart is valid"

@@ -12,6 +12,11 @@ image:
   tag: ""  # The default is the chart's appVersion.
 imagePullSecrets: []
 
+# The volume in which a pod keeps the kernels that it has compiled for a processor type other than the image's. That takes
+# about 20 s in each new pod. A volume that pods share, such as `persistentVolumeClaim: {claimName: kernels}`, saves the time.
+# It holds machine code, so let only these pods write to it.
+kernelCacheVolume: {}
+
 # Access to the snapshots, for replicas and workers.
 data:
   serviceAccountName: default
@@ -24,12 +29,15 @@ replicas:
   storageClassName: ""
   nodeSelector: {}
   tolerations: []
+  # A replica or a relay derives its thread count from its CPU limit.
   resources:
-    requests: {cpu: 4, memory: 4Gi}
+    requests: {memory: 4Gi}
+    limits: {cpu: 4}
 
 relays:
   resources:
-    requests: {cpu: 2, memory: 2Gi}
+    requests: {memory: 2Gi}
+    limits: {cpu: 2}
 
 workers:
   # A worker derives its thread count and its memory limit from these limits.

@@ -37,6 +37,8 @@ securityContext:
 volumes:
   - name: temporary
     emptyDir: {}
+  - name: kernels
+    {{- $values.kernelCacheVolume | default (dict "emptyDir" dict) | toYaml | nindent 4 }}
   - name: config
     projected:
       defaultMode: 0440
@@ -79,6 +81,7 @@ envFrom: {{ toJson $values.data.envFrom }}
 volumeMounts:
   - {name: config, mountPath: /etc/detnewton, readOnly: true}
   - {name: temporary, mountPath: /tmp}
+  - {name: kernels, mountPath: /tmp/cache}
   {{- if and .readsData $values.data.volumeMounts }}
   {{- toYaml $values.data.volumeMounts | nindent 2 }}
   {{- end }}

@@ -19,7 +19,7 @@ metadata:
 spec:
   replicas: {{ len $config.coordinators }}
   serviceName: {{ $name }}
-  # A new cluster is ready only once every replica has started. Updates still replace one pod at a time.
+  # A new or stopped cluster is ready only once every replica has started. Updates still replace one pod at a time.
   podManagementPolicy: Parallel
   minReadySeconds: 10
   selector:
