@@ -132,6 +132,7 @@
 - [The control state is stored under the archive's head](documents-under-the-head.md)
 - [Cluster identity and proven backups](cluster-identity.md)
 - [Only a command creates a history](explicit-bootstrap.md)
+- [DNS outages, and readers that use up the descriptors](dns-outages-and-descriptors.md)
 - [One importer for the state of earlier releases](state-importer.md)
 - [Evicting a silent replica](eviction.md)
 - [Catching up with a year of entries](bulk-catch-up.md)
