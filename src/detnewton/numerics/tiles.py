@@ -23,8 +23,10 @@ _CELL_TYPE_MASK = 2**CELL_TYPE_BITS - 1
 _CELL_DTYPES = [np.dtype(cell_type.name.lower()) for cell_type in CellType]
 _TILE_BYTES = 250 * 1024
 """If every cell is float32. Two tiles fit the L2 cache."""
-_PANEL_COUNT = 32
-"""If every cell is float32. Hardware prefetchers follow about this many streams. Larger panels waste more slots."""
+_MAX_STRIDE = 16 * 1024
+"""Memory is read faster in longer pieces, up to about this size."""
+MIN_PANEL_COUNT = 8
+"""If every cell is float32. It limits the unused slots of the last panel."""
 _MIN_STAGGERED_TILE_COUNT = 32
 
 
@@ -112,9 +114,13 @@ class ColumnGroups(NamedTuple):
     """
 
     positions: np.ndarray
-    """Of shape (group_count, `COLUMN_GROUP_SIZE`). A group has one cell type, and is padded by repeating a position."""
+    """By group: `COLUMN_GROUP_SIZE` positions of one cell type, and as many whose runs are prefetched meanwhile.
+
+    A group is padded by repeating a position. A tile is read twice, and the first reading prefetches the first half of
+    each type's runs in the order of their addresses.
+    """
     columns: np.ndarray
-    """The column of each entry of `positions`, or the column count for padding. One more such entry follows."""
+    """The column of each position that is read, or the column count for padding. One more such entry follows."""
 
 
 def group_columns(positions: np.ndarray, error_columns: np.ndarray, error_positions: np.ndarray) -> ColumnGroups:
@@ -124,10 +130,11 @@ def group_columns(positions: np.ndarray, error_columns: np.ndarray, error_positi
     for cell_type in CellType:
         indexes = np.flatnonzero(positions & _CELL_TYPE_MASK == cell_type)
         padding_count = -len(indexes) % COLUMN_GROUP_SIZE
-        position_parts += [positions[indexes], positions[indexes[-1:]].repeat(padding_count)]
+        read = np.append(positions[indexes], positions[indexes[-1:]].repeat(padding_count))
+        prefetched = np.sort(read).reshape(2, -1, COLUMN_GROUP_SIZE // 2)
+        position_parts.append(np.hstack([read.reshape(-1, COLUMN_GROUP_SIZE), *prefetched]))
         column_parts += [columns[indexes], np.full(padding_count, column_count)]
-    grouped_positions = np.concatenate(position_parts).reshape(-1, COLUMN_GROUP_SIZE)
-    return ColumnGroups(grouped_positions, np.concatenate([*column_parts, [column_count]]))
+    return ColumnGroups(np.vstack(position_parts), np.concatenate([*column_parts, [column_count]]))
 
 
 class PanelShape(NamedTuple):
@@ -162,7 +169,10 @@ def plan_panels(row_count: int, feature_count: int) -> PanelShape:
         round_up(row_count, ROW_GROUP_SIZE),
         MAX_TILE_ROW_COUNT,
     )
-    return PanelShape(math.ceil(row_count / tile_row_count), tile_row_count, math.ceil(feature_count / _PANEL_COUNT))
+    max_slot_count = min(math.ceil(feature_count / MIN_PANEL_COUNT), _MAX_STRIDE // (SLOT_BYTES * tile_row_count))
+    # Of similar sizes, the one that leaves the fewest slots unused if every cell is float32.
+    slot_count = min(range(max_slot_count, 2 * max_slot_count // 3, -1), key=lambda count: -feature_count % count)
+    return PanelShape(math.ceil(row_count / tile_row_count), tile_row_count, slot_count)
 
 
 def allocate_aligned(shape: tuple[int, ...], dtype: type) -> np.ndarray:
