@@ -54,8 +54,8 @@ def load_shard(
     part_count=1,
     max_chunk_bytes=10**9,
     memory=None,
-    encoding=None,
     keeps_row_groups=False,
+    encoding=None,
 ):
     """Load every part of every file of `shard`, with the features of `encoding`, or else of its first file."""
     files, settings = find_shard_files(str(directory), shard), settings or DataSettings()
