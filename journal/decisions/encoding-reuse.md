@@ -26,7 +26,8 @@ A retrain has three sources of its encoding, and only moves forward: the previou
 - A confirmed encoding has the features that a profile would give on the training rows. It differs in three ways. A category or a null that only
   held-out rows have gets no feature, which would be 0 in every training row. A category keeps its spelling. An origin in the middle third of its column
   is kept, even in a gap between two clusters.
-- A null or NaN in a column without an indicator fails the load of its chunk at once, so little of the load is lost.
+- A null or NaN in a column without an indicator fails the load of its chunk at once, so little of the load is lost. An unknown category
+  fails its split in round 1. The first version noticed it only at the round's close, which would have doubled the reads of a vocabulary that changes hourly.
 - A partial profile skips a column in the splits whose footers count no null in it. If another split has one, the round is repeated for that column, so that
   the origin does not depend on the files' division.
 - A worker sums the profiles of a part. The leader therefore adds a speculative task's profile only when the round closes without the primary's.
@@ -35,7 +36,7 @@ A retrain has three sources of its encoding, and only moves forward: the previou
 
 - A model with rare categories is profiled first, as before, because one of them usually reaches 5 rows, and a reload would then cost more than the
   profile. So is one with `bucket`, whose edges need a sample. Both profiles are partial.
-- A new category is noticed when round 1 is about to close, so that hour loads twice.
+- A vanished category or null, or a distant origin, is noticed when round 1 is about to close, so that hour loads twice.
 - The first NaN of a column without an indicator costs a full profile of the window, because the failure does not name the column in a field.
 
 ## Wrong guesses

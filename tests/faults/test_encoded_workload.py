@@ -19,8 +19,9 @@ from tests.faults.harness.waiting import wait_until
 EPISODE_COUNT = 2
 
 
+@pytest.mark.parametrize("changes_encoding", [False, True])
 @pytest.mark.parametrize("seed", range(int(os.environ.get("DETNEWTON_TEST_SEEDS", "1"))))
-def test_retrains_end_after_the_faults_and_the_next_hour_is_complete(tmp_path, seed):
+def test_retrains_end_after_the_faults_and_the_next_hour_is_complete(tmp_path, seed, changes_encoding):
     generator, final_models = random.Random(seed), []
 
     async def restart_during_hang(trial):
@@ -35,7 +36,7 @@ def test_retrains_end_after_the_faults_and_the_next_hour_is_complete(tmp_path, s
 
     async def run_faults(trial):
         cluster, clients = trial.cluster, trial.clients
-        cluster.snapshots = await asyncio.to_thread(EncodedSnapshots, cluster, seed)
+        cluster.snapshots = await asyncio.to_thread(EncodedSnapshots, cluster, seed, changes_encoding)
         clients.submit_retrain = partial(clients.submit_retrain, **SETTINGS)
         for episode in itertools.islice(draw_episodes(seed, len(cluster.replicas)), EPISODE_COUNT):
             await restart_during_hang(trial)
@@ -54,5 +55,7 @@ def test_retrains_end_after_the_faults_and_the_next_hour_is_complete(tmp_path, s
     run_passing_trial(tmp_path, run_faults, **options)
     [model], archive = final_models, Archive(tmp_path)
     assert model["coverage"] == 1 and {"x1=missing", 'device="phone"'} <= set(model["feature_names"])
+    is_changed = changes_encoding and int(model["snapshot"].removeprefix("hour-")) % 2 == 1
+    assert ("x0=missing" in model["feature_names"]) == ('device="watch"' in model["feature_names"]) == is_changed
     [entry, *_] = archive.read_entries()[model["version"]]
     assert any(packed_files for _, (_, _, _, packed_files, *_) in archive.read_round(entry["record_digest"]).splits)

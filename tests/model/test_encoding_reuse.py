@@ -182,3 +182,19 @@ def test_unchanged_warm_hour_is_read_once(tmp_path, options):
             read_byte_count = sum(cluster.client.get_round(status.rounds[0].version).read_byte_counts.values())
             read_ratios.append(read_byte_count / sum(path.stat().st_size for path in directory.iterdir()))
     assert read_ratios[0] - 0.3 > max(read_ratios[1:]), read_ratios
+
+
+def test_category_too_rare_for_a_feature_is_trained_as_other(tmp_path):
+    """The workers refuse its split while the encoding is provisional, and must accept it once a profile keeps that."""
+    hours = (
+        build_frames(0),
+        set_cells(build_frames(1), "site", "games", 4),
+        set_cells(build_frames(2), "site", "games", 4),
+    )
+    for hour, frames in enumerate(hours):
+        write_frames(tmp_path / "data" / f"hour-{hour}", frames)
+    with run_single_replica(tmp_path, "--workers", 2) as cluster:
+        first, *later_models = (publish_snapshot(cluster, f"hour-{hour}", gate=False)[0] for hour in range(3))
+    for model, frames in zip(later_models, hours[1:], strict=True):
+        assert model.encoding == first.encoding and model.coverage == 1
+        assert compute_encoded_gap(model, frames, tmp_path) <= 1e-8

@@ -24,7 +24,8 @@ _DISTINCT_HOUR_COUNT = 2
 class EncodedSnapshots:
     """Has the interface of `Snapshots`. The checker gets files that hold the encoded features as plain columns."""
 
-    def __init__(self, cluster, seed):
+    def __init__(self, cluster, seed, changes_encoding=False):
+        """With `changes_encoding`, a few shards of every other hour have a further category, and nulls in `x0`."""
         self.root, self.hour_count = cluster.snapshots.root, 0
         self._roots = [*(Path(worker.data_directory) for worker in cluster.workers.values()), self.root]
         self._directory = cluster.directory / "encoded-contents"
@@ -32,6 +33,8 @@ class EncodedSnapshots:
         for hour in range(_DISTINCT_HOUR_COUNT):
             for index, shard in enumerate(SHARDS):
                 stored, encoded = _build_columns(np.random.default_rng((seed, hour, index)))
+                if changes_encoding and hour:
+                    _add_features(stored, encoded, row_count=3 * (index % 100 == 0))
                 write_columns(self._directory / f"stored-{hour}" / f"{shard}.parquet", stored)
                 write_columns(self._directory / f"encoded-{hour}" / f"{shard}.parquet", encoded)
             directory = str(self._directory / f"stored-{hour}")
@@ -62,6 +65,15 @@ def _build_columns(generator):
     indicators = {f'device="{name}"': devices == name for name in _DEVICES} | {"device=other": devices == ""}
     encoded = {"x1": np.where(is_missing, 0, x1), "x1=missing": is_missing} | indicators
     return shared | {"x1": np.where(is_missing, np.nan, x1), "device": devices}, shared | encoded
+
+
+def _add_features(stored, encoded, row_count):
+    """Give the first `row_count` rows the device "watch" and a null in `x0`."""
+    is_changed = np.arange(_ROW_COUNT) < row_count
+    stored["device"] = np.where(is_changed, "watch", stored["device"])
+    stored["x0"], encoded["x0"] = (np.where(is_changed, value, stored["x0"]) for value in (np.nan, 0))
+    encoded |= {f'device="{name}"': stored["device"] == name for name in (*_DEVICES, "watch")}
+    encoded["x0=missing"] = is_changed
 
 
 def install_hangs(directory):

@@ -121,7 +121,7 @@ class ScriptedLeader:
             )
         )
 
-    def send_request(self, task=None):
+    def send_request(self, task=None, **column_fields):
         """Ask for the sums at a new point, or with an empty `task` for the profiles."""
         number = next(self._numbers)
         self.point = np.random.default_rng(number).normal(size=len(self.feature_names) + 1) / 4
@@ -131,7 +131,7 @@ class ScriptedLeader:
             reference_digest=None,
             task=encode_value(RoundTask(kind=RoundKind.GRADIENT, candidates=[self.point])) if task is None else task,
             layout_id="layout",
-            columns=encode_value(Columns(tuple(self.feature_names))),
+            columns=encode_value(Columns(tuple(self.feature_names), **column_fields)),
         )
         self.worker.handle_request(self.request, None, self.assignment.slot)
 

@@ -12,6 +12,7 @@ from detnewton.datasets.fingerprint import FileHashes
 from detnewton.datasets.listing import DataLocation, compute_change_digest, compute_site_digests, list_snapshot_files
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
+from detnewton.model.encoding import CategoryType, Encoding, InputColumn
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.worker.session import Session
 from detnewton.optimizer.worker_step import WorkerStep
@@ -420,3 +421,17 @@ async def test_answer_covers_the_newest_allocation_under_random_changes_and_fail
                     leader.allocate_files(indexes, retried_splits=failed)
                 await asyncio.sleep(0.005)
         await leader.check_answer([paths[index] for index in indexes], part_count=min(len(leader.get_answers()), 2))
+
+
+async def test_unknown_category_fails_its_split_only_while_the_encoding_is_provisional(start_worker, tmp_path):
+    write_columns(tmp_path / "hour-0" / "shard.parquet", {"site": ["news", "games"] * 10, "label": [0, 0, 1, 1] * 5})
+    encoding = Encoding(columns=(InputColumn("site", ("news",), category_type=CategoryType.TEXT),), matches_values=True)
+    leader = start_worker()
+    await leader.assign_window("hour-0", data_settings=DataSettings(categorical=("site",)))
+    leader.feature_names = sorted(encoding.list_feature_names())
+    leader.send_request(encoding=encoding, is_provisional=True)
+    leader.allocate_files()
+    assert (await wait_until_async(leader.collect_failures))[0].is_input_error
+    leader.send_request(encoding=encoding)
+    leader.allocate_files(retried_splits=[0])
+    await wait_until_async(leader.get_answers)

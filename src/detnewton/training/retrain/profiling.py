@@ -51,7 +51,7 @@ class EncodingCheck:
         """The rows contradict the encoding. The machine clears it once a profile round has given another."""
         self._previous_model = previous_model
         self._source = EncodingSource.PREVIOUS_MODEL
-        self._is_reused = False
+        self.is_reused = False
         """False also for an earlier leader's encoding, which that leader has checked on the splits that it counted."""
         self._checked_splits: tuple[str, int] | None = None
         """The layout id and the number of loaded splits at the last `check_evidence`."""
@@ -63,7 +63,7 @@ class EncodingCheck:
             encoding = reuse_encoding(self._previous_model, selected_names, settings)
         if encoding is None and self._source is EncodingSource.PREVIOUS_MODEL:
             self._source = EncodingSource.PARTIAL_PROFILE
-        self._is_reused = encoding is not None
+        self.is_reused = encoding is not None
         return encoding
 
     def list_sketched_names(self, selected_names: list[str]) -> Collection[str]:
@@ -77,13 +77,13 @@ class EncodingCheck:
         """Return whether a profile is due because a worker has refused a split that another encoding may fit."""
         failures = supervisor.scheduler.readers.failures.values()
         causes = [cause for item in failures for cause in item.causes.values() if _refuses_content(cause)]
-        if any(self._is_reused or cause.lacks_indicator for cause in causes):
+        if any(self.is_reused or cause.lacks_indicator for cause in causes):
             self._require_profile()
         return self.is_profile_due
 
     def check_evidence(self, supervisor: Supervisor) -> bool:
         """Return whether a profile is due because the loaded splits do not confirm a reused encoding."""
-        if not self._is_reused:
+        if not self.is_reused:
             return False
         table = supervisor.table
         indices = np.flatnonzero(table.is_active & (table.training_row_counts > 0)).tolist()
