@@ -76,8 +76,8 @@ class _FeatureReader:
                 and self._span.find_selected_row(np.isnan(inputs)) is not None
             ):
                 raise MissingIndicatorError(
-                    f"column {column.name!r} has missing cells, but no indicator feature, because this file was "
-                    "unavailable when the retrain chose its features"
+                    f"column {column.name!r} has missing cells, but no indicator feature, because the retrain chose "
+                    "its features without reading them"
                 )
             for feature in features:
                 yield pa.chunked_array([convert_to_arrow(compute_feature(feature, inputs))])

@@ -46,6 +46,9 @@ from detnewton.training.scheduler.messages import SplitFailure, compute_split_ke
 logger = logging.getLogger(__name__)
 
 _ERROR_PAUSE_SECONDS = 0.5
+_UNENCODED_CELLS = SplitFailure(
+    message="the previous model has no feature for some of its cells, so the columns are profiled", is_input_error=True
+)
 _POLICIES = {
     None: MemoryPolicy.STREAM,
     RowSource.SUMMARIES: MemoryPolicy.SUMMARIZE,
@@ -83,6 +86,7 @@ class SplitHost:
         self.columns: ColumnKey | None = _predict_columns(assignment, previous.columns if previous else None)
         """Those of its rounds, as far as they are known."""
         self._decode_columns = lru_cache(1)(lambda data: decode_value(data, Columns))
+        self._is_encoding_provisional = False
         self._scans: dict[int, Scan] = {}
         self._splits: dict[int, AllocatedSplit] = {}
         self._unlisted: dict[int, SplitFailure] = {}
@@ -171,6 +175,7 @@ class SplitHost:
             except DetnewtonError as error:
                 self._unlisted[index] = describe_failure(error, SplitSize())
         key = ColumnKey(settings, columns.names, columns.encoding)
+        self._is_encoding_provisional = columns.is_provisional
         vector_byte_count = sum(map(len, request.vectors.values()))
         self._allocate_splits(sources if request.task else {}, key, expected_byte_count, vector_byte_count)
         if request.task:
@@ -236,6 +241,9 @@ class SplitHost:
             progress, is_queued = {}, self._pipeline.is_queued(self._slot)
             for index, state in self._pipeline.get_states(self._slot).items():
                 failure = describe_failure(state.failure.error, state.failure.size) if state.failure else None
+                evidence = state.summary.encoding_evidence if state.summary else None
+                if self._is_encoding_provisional and evidence and evidence.has_unencoded_cells:
+                    failure = failure or _UNENCODED_CELLS
                 progress[index] = SplitProgress(
                     state.completed_share, state.summary, failure, state.is_resident, state.needs_memory, is_queued
                 )

@@ -558,6 +558,7 @@ class RetrainMachine:
             self._sent_digests,
             self._start.thread_count,
             holds_rows=may_hold_rows and is_pilot_possible(self._parent.checkpoint, self.members.workers),
+            is_encoding_reused=self._encoding_check.is_reused,
         )
         self.members.pilot, self.members.needs_pilot = None, False
         self._sent_digests = set(self._round.recorded_request.vectors)

@@ -95,6 +95,8 @@ class Columns(msgspec.Struct, frozen=True, array_like=True):
     corrections: tuple[Correction, ...] = ()
     sketched_names: tuple[str, ...] | None = None
     """The numeric columns that a profile reads even if a Parquet footer counts no null in them. None means all."""
+    is_provisional: bool = False
+    """`encoding` is the previous model's. A worker refuses a split that needs another, so that loading stops early."""
 
 
 class RoundTag(msgspec.Struct, frozen=True, array_like=True):

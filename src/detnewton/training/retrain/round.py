@@ -35,6 +35,7 @@ class Round:
         sent_digests: Set[str],
         thread_count: int,
         holds_rows: bool,
+        is_encoding_reused: bool = False,
     ) -> None:
         """`file_bytes` is the window's size, and `sent_digests` are the vectors of the previous request."""
         self.parent = parent
@@ -49,6 +50,7 @@ class Round:
         new_bytes = sum(len(blob) for digest, blob in request.vectors.items() if digest not in sent_digests)
         transfer_seconds = (new_bytes + self.optimizer.estimate_answer_bytes(file_bytes)) / _MIN_BYTES_PER_SECOND
         columns = Columns(tuple(self.state.feature_names), self.draft.encoding, self.draft.corrections)
+        columns = replace(columns, is_provisional=is_encoding_reused and self.state.round_count == 0)
         request = replace(
             request, columns=encode_value(columns), transfer_seconds=transfer_seconds, holds_rows=holds_rows
         )
