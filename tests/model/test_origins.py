@@ -8,13 +8,10 @@ import pytest
 from scipy.special import expit
 
 from detnewton import Model
-from detnewton.formats.codec import decode_value, encode_value
-from detnewton.formats.splits import SplitSize
 from detnewton.model.encoder import compute_feature
 from detnewton.model.encoding import Encoding, InputColumn
 from detnewton.objective.column_sketch import SketchSum
 from detnewton.objective.origins import assign_origins
-from detnewton.objective.profile import ProfileSum, SplitProfile
 from testing.commands import run_command
 from testing.known_issues import check_expectation, expect_known_issue
 from tests.model.training import compute_encoded_gap, publish_snapshot, run_single_replica, write_frames
@@ -143,20 +140,6 @@ def test_origin_ignores_distinct_outliers_in_any_division_and_order(name, outlie
         for ordered in np.sort(values), generator.permutation(values):
             parts = np.split(ordered, np.sort(generator.integers(0, len(values), 20)))
             assert (choose_origin(parts) or 0) == pytest.approx(origin, rel=1e-14, abs=1e-3 * clean.std())
-
-
-@pytest.mark.parametrize(("old_part_count", "max_origin"), [(3, 3), (4, np.inf)])
-def test_origin_is_chosen_from_profiles_of_which_some_lack_order_statistics(old_part_count, max_origin):
-    generator, total = np.random.default_rng(0), ProfileSum()
-    for index in range(4):
-        (part := SketchSum()).add_values("x", np.append(generator.normal(size=1000), 1e9 * generator.random(10)))
-        fields = {"size": SplitSize(1010, 1010.0), "category_counts": {}, "missing_columns": ["x"]}
-        fields["sketches"] = part.merge_columns()
-        if index >= old_part_count:
-            fields["order_statistics"] = part.order_statistics.merge_columns()
-        total.add_profile(decode_value(encode_value(fields), SplitProfile))
-    encoding = assign_origins(total.build_encoding(["x"], allows_missing=True), total.sketches, None)
-    assert abs(encoding.columns[0].origin) < max_origin
 
 
 @pytest.mark.parametrize(("outlier_count", "signs"), [(3, [1]), (10, [1]), (300, [1, -1])])

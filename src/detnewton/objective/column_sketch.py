@@ -84,7 +84,7 @@ class Quantiles(NamedTuple):
         return self.low - distance <= value <= self.high + distance
 
 
-def estimate_quantiles(sketch: bytes, order_statistics: bytes | None) -> Quantiles | None:
+def estimate_quantiles(sketch: bytes, order_statistics: bytes) -> Quantiles | None:
     """Return None if the column has no cell.
 
     The median of `sketch` does not depend on the cells' division, so it is preferred. Unless it is exact, it is a mean,
@@ -102,10 +102,9 @@ def estimate_quantiles(sketch: bytes, order_statistics: bytes | None) -> Quantil
         counts = np.insert(3 * counts, SKETCH_TAIL_SIZE, [count] * 3)
     indices = counts.cumsum().searchsorted(_PROBABILITIES * counts.sum())
     estimate = Quantiles(*values[indices].tolist())
-    cell_count = count + sum(tail_count for _, tail_count in tail_items)
-    ranked_count, ranked = decode_order_statistics(order_statistics) if order_statistics else (0, values)
-    if not count or ranked_count < _PROBABILITIES[0] * cell_count:
+    if not count:
         return estimate
+    _, ranked = decode_order_statistics(order_statistics)
     low, median, high = ranked[(_RANK_SHARES * len(ranked)).astype(np.intp)].tolist()
     max_distance = _MAX_DISTANCE_RATIO * min(median - low, high - median)
     quantiles = Quantiles(max(low, median - max_distance), median, min(high, median + max_distance))

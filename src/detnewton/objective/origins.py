@@ -18,7 +18,7 @@ def assign_origins(encoding: Encoding, total: SketchSum, previous_encoding: Enco
     previous_columns = previous_encoding.columns if previous_encoding else ()
     previous_origins = {column.name: column.origin or 0.0 for column in previous_columns if _needs_origin(column)}
     ranked = total.order_statistics.merge_columns()
-    quantiles = {name: estimate_quantiles(item, ranked.get(name)) for name, item in total.merge_columns().items()}
+    quantiles = {name: estimate_quantiles(item, ranked[name]) for name, item in total.merge_columns().items()}
     columns = (
         replace(column, origin=_choose_origin(quantiles.get(column.name), previous_origins.get(column.name)) or None)
         if _needs_origin(column)
