@@ -30,3 +30,5 @@ Bytes read over the files' bytes, from the product's division of simulated files
 | pyarrow's row groups of 1M rows | 100 | 1.074 | 1.000 | 0.45, 0.45 |
 
 A row group above a worker's share is still read by each worker that has a part of it: 8.5 times for two row groups on 16 workers.
+From the page cache that is cheap, because the decoder skips the other parts' pages. `train` on one row group of 1M x 400 took 5.8 and 6.4 CPU seconds
+with one worker, and 7.1 and 7.5 with four. From an object store it multiplies the download, so there `train` starts at most one worker for each row group.

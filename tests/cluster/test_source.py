@@ -1,11 +1,14 @@
 """The default number of `train`'s workers, and the parts of a CSV file that they share."""
 
+import os
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.throttled_store import build_environment, run_store
 from detnewton.cluster import source
 from detnewton.datasets.listing import DataLocation, list_snapshot_files
 from detnewton.datasets.snapshots import find_files
@@ -21,6 +24,19 @@ def test_small_or_wide_data_gets_fewer_workers(tmp_path, monkeypatch, feature_co
     pq.write_table(pa.table(columns | {"label": [1]}), tmp_path / "a.parquet")
     (file,) = find_files(str(tmp_path))
     assert source.choose_worker_count([file, replace(file, size=int(byte_count))], TrainingSettings()) == expected
+
+
+@pytest.mark.parametrize(("group_row_count", "expected"), [(100_000, 1), (34_000, 3)])
+def test_workers_do_not_outnumber_the_row_groups_of_an_object_store(tmp_path, monkeypatch, group_row_count, expected):
+    monkeypatch.setattr(source, "count_cores", lambda: 16)
+    monkeypatch.setattr(source, "MINIMUM_BYTES_PER_WORKER", 1)
+    for name, value in build_environment("test").items() - os.environ.items():
+        monkeypatch.setenv(name, value)
+    table = pa.table({"x": np.arange(100_000.0), "label": np.arange(100_000) % 2})
+    pq.write_table(table, tmp_path / "a.parquet", row_group_size=group_row_count)
+    with run_store(tmp_path, 1e12) as store:
+        assert source.choose_worker_count(find_files(store.uri), TrainingSettings()) == expected
+    assert source.choose_worker_count(find_files(str(tmp_path)), TrainingSettings()) == 8
 
 
 @pytest.mark.parametrize("file_name", ["clicks.csv", "my clicks (1).csv"])

@@ -1,6 +1,7 @@
 """Presents the input of `train` as a snapshot under a data root, which is what workers read."""
 
 import contextlib
+import math
 import os
 import re
 import shutil
@@ -9,6 +10,7 @@ from typing import NamedTuple
 from urllib.parse import unquote
 
 from detnewton.concurrency.resources import count_cores
+from detnewton.datasets.listing import measure_row_group
 from detnewton.datasets.partitions import create_partition_filter
 from detnewton.datasets.snapshots import DataFile, find_files, get_snapshot_uri, resolve_uri
 from detnewton.datasets.table_logs.roots import detect_table_format, find_current_files, split_table_uri
@@ -98,7 +100,18 @@ def choose_worker_count(files: list[DataFile], settings: TrainingSettings) -> in
             return 1
         feature_count = len(names)
     minimum_bytes = max(MINIMUM_BYTES_PER_WORKER, 4 * MINIMUM_ROWS_PER_FEATURE * feature_count**2)
-    return max(1, min(count_cores() // THREADS_PER_WORKER, sum(file.size for file in files) // minimum_bytes))
+    worker_count = min(count_cores() // THREADS_PER_WORKER, sum(file.size for file in files) // minimum_bytes)
+    # Each worker that has a part of a remote row group downloads all of it.
+    if worker_count > len(files) and not files[0].is_local:
+        worker_count = min(worker_count, _estimate_row_group_count(files, settings))
+    return max(1, worker_count)
+
+
+def _estimate_row_group_count(files: list[DataFile], settings: TrainingSettings) -> int:
+    """A file that is not Parquet counts as one row group."""
+    largest = max((file for file in files if file.is_splittable), key=lambda file: file.size, default=None)
+    group_bytes = measure_row_group(largest, settings) if largest else 0
+    return sum(math.ceil(file.size / group_bytes) if group_bytes and file.is_splittable else 1 for file in files)
 
 
 def _match_trailing_components(path: str, pattern: str) -> str:
