@@ -46,7 +46,7 @@ ARGUMENTS = {
     "id_cluster": "--ids 20000 --hours 1",
     "id_encodings": "--rows 4000",
     "id_peers": "--peer-python {python} --peers scikit-learn-newton-cg --rows 4000 --repeats 1",
-    "id_relay": "--ids 1000 --workers 2",
+    "id_transfers": "--sites 1 --site-workers 2 --scale 0.01 --rounds 1 --compute-seconds 0",
     "id_scoring": "{directory} --ids 2600 --rows 10 --calls 5",
     "interval_coverage": "--rows 300 --samples 5 --population 2000",
     "leader_failover": "--trials 1 --faults kill --etcd-roles follower",

@@ -1,5 +1,6 @@
-"""A leader without storage: the real retrain state machine on a real hub."""
+"""A leader without storage: the real retrain state machine on a real hub. The machine runs in a thread."""
 
+import asyncio
 import time
 
 from detnewton.datasets.listing import DataLocation, compute_change_digest, compute_site_digests, list_snapshot_files
@@ -10,22 +11,46 @@ from detnewton.training.retrain.instructions import Allocate, Broadcast, CloseRo
 from detnewton.training.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.training.retrain.messages import Rejection
 from detnewton.training.scheduler.planning import Planner
-from testing.waiting import wait_until_async
 from tests.network_faults.harness import RecordingReplica
 
 
+_TIMEOUT_SECONDS = 900
+
+
 class InMemoryLeader(RecordingReplica):
-    machine = None
+    def __init__(self, verifier, **hub_options):
+        super().__init__(verifier, **hub_options)
+        self.timing = TimingSettings()
+        self._machine_events = []
+        """Functions of the machine's members and the time."""
+        self.hub.on_transfer = lambda names: self._machine_events.extend(
+            lambda members, now, name=name: members.workers[name].record_transfer(now) for name in names
+        )
 
     def handle_connect(self, worker):
         super().handle_connect(worker)
-        if self.machine:
-            self.machine.members.connect_worker(worker.identity, time.monotonic())
+        self._machine_events.append(lambda members, now: members.connect_worker(worker.identity, now))
 
     def handle_disconnect(self, worker):
         super().handle_disconnect(worker)
-        if self.machine:
-            self.machine.members.disconnect_worker(worker.identity.name)
+        self._machine_events.append(lambda members, _now: members.disconnect_worker(worker.identity.name))
+
+    def handle_message(self, message):
+        self._machine_events.append(lambda members, now: members.handle_message(message, now))
+        return []
+
+    async def _poll_machine(self, machine):
+        def apply_events(events, now):
+            for event in events:
+                event(machine.members, now)
+            return machine.poll(now)
+
+        async with asyncio.timeout(_TIMEOUT_SECONDS):
+            while True:
+                events, self._machine_events = self._machine_events, []
+                if instruction := await asyncio.to_thread(apply_events, events, time.monotonic()):
+                    return instruction
+                await asyncio.sleep(0.005)
 
     async def run_retrain(self, snapshot_directory, after_broadcast=None, **settings):
         """Return the commits of a retrain in which every round needs every split."""
@@ -38,14 +63,11 @@ class InMemoryLeader(RecordingReplica):
         start = RetrainStart(
             retrain_id="retrain", spec=spec, window=Window(catalogs=[catalog], feature_names=None), epoch=1
         )
-        machine = self.machine = RetrainMachine(start, TimingSettings(), Planner(), len(files), time.monotonic())
-        self.handle = lambda message: machine.members.handle_message(message, time.monotonic()) or []
-        for worker in self.hub.get_workers():
-            machine.members.connect_worker(worker.identity, time.monotonic())
+        machine = RetrainMachine(start, self.timing, Planner(), len(files), time.monotonic())
         self.hub.set_assignment(machine.assignment)
         commits = []
         while not (commits and commits[-1].outcome):
-            instruction = await wait_until_async(lambda: machine.poll(time.monotonic()))
+            instruction = await self._poll_machine(machine)
             if isinstance(instruction, Allocate):
                 for allocation in instruction.allocations:
                     self.hub.send_allocation(allocation)
@@ -58,7 +80,7 @@ class InMemoryLeader(RecordingReplica):
                     (self.hub.send_rejection if isinstance(reply, Rejection) else self.hub.send_acknowledgement)(reply)
             elif not isinstance(instruction, Measure):
                 assert isinstance(instruction, CloseRound), instruction
-                commits.append(machine.build_commit(len(commits) + 1).encode_record())
+                commits.append((await asyncio.to_thread(machine.build_commit, len(commits) + 1)).encode_record())
                 machine.confirm_commit()
         self.hub.set_assignment(None)
         return commits
