@@ -10,6 +10,7 @@ Proxies limit every link. `--scale` multiplies the number of ids, the rates and 
 import argparse
 import asyncio
 import contextlib
+import logging
 import multiprocessing
 import os
 import random
@@ -146,7 +147,9 @@ def run_site_workers(workload, security, data_directory, site, urls, counters):
             finish_part(session, number, result._replace(id_sums=sums), time.monotonic())
             counters[workload.worker_count + site] += number in session._sent
 
-        factor = generator.uniform(1.0, 1.5) if generator.random() < workload.slow_share else generator.uniform(0.9, 1.0)
+        factor = (
+            generator.uniform(1.0, 1.5) if generator.random() < workload.slow_share else generator.uniform(0.9, 1.0)
+        )
         seconds = factor * workload.compute_seconds * len(result.splits) / SPLITS_PER_WORKER
         asyncio.get_running_loop().call_later(seconds, send_part)
 
@@ -189,6 +192,14 @@ def run_proxies(workload, bytes_per_second, routes, url_queue, received_byte_cou
     run_until_signal(forward_connections())
 
 
+def run_with_log(role, function, *arguments):
+    """Print the stalled transfers and the parts that take a second path."""
+    logging.basicConfig(format=f"%(asctime)s {role}: %(message)s")
+    for name, level in [("puller", logging.INFO), ("deliveries", logging.INFO), ("dialer", logging.ERROR)]:
+        logging.getLogger(f"detnewton.nodes.transport.{name}").setLevel(level)
+    function(*arguments)
+
+
 class Deployment:
     """Starts the processes around `leader`, which runs in this one."""
 
@@ -214,7 +225,7 @@ class Deployment:
             self._start_process("a site's workers", run_site_workers, *arguments)
 
     def _start_process(self, role, function, *arguments):
-        process = self._context.Process(target=function, args=arguments)
+        process = self._context.Process(target=run_with_log, args=(role, function, *arguments))
         process.start()
         self._network.callback(process.join)
         self._network.callback(process.kill)
@@ -264,17 +275,14 @@ def pad_requests(workload):
         part_counts.append(len(responses))
         return responses, hessians
 
-    def check_total(collector, **options):
-        total = add_up_id_sums(collector, **options)
-        if not options:
-            np.testing.assert_allclose(total.gradients[-1].decode_array(), part_counts[-1] * gradient, rtol=1e-7)
+    def check_total(collector):
+        total = add_up_id_sums(collector).gradients[-1].decode_array()
+        np.testing.assert_allclose(total, part_counts[-1] * gradient, rtol=1e-7)
 
     with (
         patch.object(DenseOptimizer, "extend_request", extend_request),
-        patch.object(DenseOptimizer, "estimate_answer_bytes", lambda *_: 4.0 * id_count),
         patch.object(Collector, "select_parts", count_parts),
         patch.object(Collector, "add_up_id_sums", check_total),
-        patch("detnewton.training.retrain.round._MIN_BYTES_PER_SECOND", 25e6 * workload.scale),
     ):
         yield
 
@@ -348,7 +356,7 @@ def main():
     for field in fields(Workload):
         parser.add_argument(f"--{field.name.replace('_', '-')}", type=field.type, default=field.default)
     with tempfile.TemporaryDirectory() as directory:
-        uvloop.run(measure_rounds(Path(directory), Workload(**vars(parser.parse_args()))))
+        run_with_log("leader", uvloop.run, measure_rounds(Path(directory), Workload(**vars(parser.parse_args()))))
 
 
 if __name__ == "__main__":

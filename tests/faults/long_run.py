@@ -14,6 +14,7 @@ from pathlib import Path
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 from tests.faults.harness import delayed_models, interrupted_changes, lost_site, membership
+from tests.faults.harness.data_links import transfer_every_answer
 from tests.faults.harness.schedule import add_speculative_tasks, add_terminations, draw_episodes, prolong_faults
 from tests.faults.harness.trial import run_trial
 
@@ -46,8 +47,12 @@ def run_cluster(directory, seed, replica_count, has_pool, part_index, part_count
     schedule_seed = f"{seed}/{replica_count}/{part_index}"
     episodes = prolong_faults(add_speculative_tasks(episodes, schedule_seed) if has_pool else episodes, schedule_seed)
     options = {"replica_count": replica_count, "seed": seed * 100 + part_index, "has_pool": has_pool}
+    has_transfer_faults = has_ids or part_index % 4 >= 2
+    options["install_defect"] = transfer_every_answer if has_transfer_faults else None
 
     async def run_episodes(trial):
+        if has_transfer_faults:
+            trial.disturb_transfers()
         if has_models:
             trial.use_models(has_ids)
         elif has_ids:
@@ -79,7 +84,7 @@ def print_summary(results):
     print_counts("targets", Counter(role for _, role, _ in injected))
     print_counts("stages", Counter(stage.name.lower() for _, _, stage in injected if stage))
     print_counts("checked", sum((findings.counts for findings in all_findings), Counter()))
-    print_counts("disturbed submissions", sum(disturbance_counts, Counter()))
+    print_counts("disturbed submissions and chunks", sum(disturbance_counts, Counter()))
     print_counts("rejections", sum(rejection_counts, Counter()))
     print(f"largest step error: {max(findings.largest_step_error for findings in all_findings):.2g}")
     print(f"largest gap: {max(findings.largest_gap for findings in all_findings):.2g}")

@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from detnewton.id_optimizer import sums
 from detnewton.training.retrain import collector
 from tests.faults.harness import defects, scenarios
 from tests.faults.harness.schedule import add_speculative_tasks, draw_episodes
@@ -40,7 +41,7 @@ def test_checker_catches_a_wrong_step_and_a_wrong_sum(tmp_path):
 
 
 def count_speculative_tasks_at_once():
-    collector._MAX_PENDING_ID_BYTES = 0
+    collector._MAX_SPECULATIVE_ID_BYTES = sums._MAX_PENDING_BYTES = 0
 
 
 def test_speculative_task_beyond_the_leaders_memory_replaces_its_primary_and_a_lost_shard_is_declared(tmp_path):

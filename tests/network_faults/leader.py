@@ -13,7 +13,6 @@ from detnewton.training.retrain.messages import Rejection
 from detnewton.training.scheduler.planning import Planner
 from tests.network_faults.harness import RecordingReplica
 
-
 _TIMEOUT_SECONDS = 900
 
 
@@ -23,8 +22,11 @@ class InMemoryLeader(RecordingReplica):
         self.timing = TimingSettings()
         self._machine_events = []
         """Functions of the machine's members and the time."""
-        self.hub.on_transfer = lambda names: self._machine_events.extend(
-            lambda members, now, name=name: members.workers[name].record_transfer(now) for name in names
+        self.hub.on_transfer = lambda names: self._machine_events.append(
+            lambda members, now: members.record_blocked_workers(names, now)
+        )
+        self.hub.on_transfer_status = lambda status: self._machine_events.append(
+            lambda members, now: members.handle_transfer_status(status, now)
         )
 
     def handle_connect(self, worker):

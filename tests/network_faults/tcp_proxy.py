@@ -43,6 +43,12 @@ class TcpProxy:
     def stall_oldest_connection(self):
         next(iter(self._tasks.values())).clear()
 
+    def stall_newest_connection(self):
+        next(reversed(self._tasks.values())).clear()
+
+    def cut_newest_connection(self):
+        next(reversed(self._tasks)).cancel()
+
     def cut_connections(self):
         """Close every connection and refuse new ones."""
         self._is_refusing = True

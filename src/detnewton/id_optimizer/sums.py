@@ -8,18 +8,28 @@ from typing import TypeVar
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from detnewton.id_optimizer.field_sums import FieldSums, combine_field_sums
 from detnewton.id_optimizer.key_sample import KeySample, merge_key_samples
 from detnewton.id_optimizer.task import IdTask
 from detnewton.numerics.ids.key_counts import KeyCounts, merge_key_counts
-from detnewton.numerics.ids.sparse_vectors import ParentVotes, SparseSum, add_sparse_sums, merge_parent_votes
+from detnewton.numerics.ids.sparse_vectors import (
+    ParentVotes,
+    SparseSum,
+    add_sparse_sums,
+    merge_parent_votes,
+    round_sparse_total,
+)
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.summation import sum_with_remainder
 from detnewton.optimizer.task import count_hessian_values, is_bounded
 
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
+
+_MAX_PENDING_BYTES = 16 << 20
+"""Up to this size an accumulator keeps its parts, and adds them at the end in the order of their keys."""
 
 
 class SumRemainders(msgspec.Struct, frozen=True, eq=False):
@@ -155,6 +165,85 @@ def add_id_sums(parts: Sequence[IdSums], thread_count: int = 1, *, is_partial: b
         },
         remainders=remainders if is_partial else msgspec.UNSET,
     )
+
+
+class IdSumAccumulator:
+    """Adds the answers to one task as they arrive, so that its memory does not grow with their number. Not thread-safe.
+
+    Each sparse sum has a float64 total, so the result is rounded once, as that of `add_id_sums` is.
+    """
+
+    def __init__(self, thread_count: int = 1) -> None:
+        self._thread_count = thread_count
+        self._pending_parts: dict[tuple[str, int], IdSums] = {}
+        self._totals: list[np.ndarray] = []
+        self._errors: list[float] = []
+        """`_totals` and `_errors` are in the order of `IdSums.list_sparse_sums`."""
+        self._gradient_count = 0
+        self._curvature_count = 0
+        self._other_sums: IdSums | None = None
+        """The partial sum of the added parts, without their sparse sums."""
+
+    def add_part(self, key: tuple[str, int], sums: IdSums) -> None:
+        """`key` is a worker and a part number. `sums` must be well formed, and is not modified."""
+        self._pending_parts[key] = sums
+        is_only_part = self._other_sums is None and len(self._pending_parts) == 1  # It may be the total.
+        if not is_only_part and sum(map(IdSums.count_bytes, self._pending_parts.values())) > _MAX_PENDING_BYTES:
+            self._add_pending_parts()
+
+    def take_total(self, *, is_partial: bool = False) -> IdSums | None:
+        """Return the sum, or None if there is no part, and empty the accumulator. See `add_id_sums`."""
+        if self._other_sums is None:
+            parts = self._take_pending_parts()
+            return add_id_sums(parts, self._thread_count, is_partial=is_partial) if parts else None
+        self._add_pending_parts()
+
+        def round_total(index: int) -> list[SparseSum]:
+            total, self._totals[index] = self._totals[index], np.zeros(0)
+            return round_sparse_total(total, self._errors[index], keeps_remainder=is_partial)
+
+        sparse_sums = self._map_sparse_sums(round_total)
+        other_sums, self._other_sums = add_id_sums([self._other_sums], is_partial=is_partial), None
+        rounded_sums = (terms[0] for terms in sparse_sums)
+        total = replace(
+            other_sums,
+            gradients=list(islice(rounded_sums, self._gradient_count)),
+            curvatures=list(islice(rounded_sums, self._curvature_count)),
+            regression_sums=list(rounded_sums),
+        )
+        if not total.remainders:
+            return total
+        return replace(total, remainders=SumRemainders([terms[1] for terms in sparse_sums], total.remainders.dense))
+
+    def _take_pending_parts(self) -> list[IdSums]:
+        return [self._pending_parts.pop(key) for key in sorted(self._pending_parts)]
+
+    def _map_sparse_sums(self, function: Callable[[int], _Result]) -> list[_Result]:
+        return list(map_in_threads(function, range(len(self._totals)), min(self._thread_count, len(self._totals))))
+
+    def _add_pending_parts(self) -> None:
+        if not (parts := self._take_pending_parts()):
+            return
+        if self._other_sums is None:
+            self._totals = [np.zeros(item.length) for item in parts[0].list_sparse_sums()]
+            self._errors = [0.0] * len(self._totals)
+            self._gradient_count, self._curvature_count = len(parts[0].gradients), len(parts[0].curvatures)
+        part_terms = list(map(_list_sparse_terms, parts))
+
+        def add_terms(index: int) -> None:
+            for terms in part_terms:
+                for term in terms[index]:
+                    term.add_to_array(self._totals[index])
+                self._errors[index] += terms[index][-1].error
+
+        self._map_sparse_sums(add_terms)
+        other_sums = [*([self._other_sums] if self._other_sums else []), *map(_remove_sparse_sums, parts)]
+        self._other_sums = add_id_sums(other_sums, self._thread_count, is_partial=True)
+
+
+def _remove_sparse_sums(sums: IdSums) -> IdSums:
+    remainders = SumRemainders([], sums.remainders.dense) if sums.remainders else msgspec.UNSET
+    return replace(sums, gradients=[], curvatures=[], regression_sums=[], remainders=remainders)
 
 
 def _list_sparse_terms(sums: IdSums) -> list[tuple[SparseSum, ...]]:

@@ -123,10 +123,14 @@ def lengthen_id_step():
 
 def count_id_sums_twice():
     """The leader adds the first part's id sums again, in the round that counts the keys."""
-    add_id_sums = collector.add_id_sums
-    collector.add_id_sums = lambda parts, *arguments, **options: add_id_sums(
-        parts + parts[:1] * bool(parts[0].key_counts), *arguments, **options
-    )
+
+    class RepeatingAccumulator(collector.IdSumAccumulator):
+        def add_part(self, key, sums):
+            if sums.key_counts and not self._pending_parts:
+                super().add_part(("", 0), sums)
+            super().add_part(key, sums)
+
+    collector.IdSumAccumulator = RepeatingAccumulator
 
 
 def _alter_updates(alter_update):

@@ -78,7 +78,9 @@ class History:
     """`ACCEPTED` or the reason of a rejection, by (receiving worker, tag, part number)."""
     rejection_counts: Counter = field(default_factory=Counter)
     disturbance_counts: Counter = field(default_factory=Counter)
-    """How many submissions each message fault affected."""
+    """How many submissions each message fault affected, and how many chunks each transfer fault."""
+    long_submission_count: int = 0
+    """Of the submissions that were sent as payloads."""
     suspensions: dict[str, range] = field(default_factory=dict)
     """By site: the versions that can have been saved between the request to suspend it and its resumption."""
     highest_version: int = 0

@@ -15,6 +15,7 @@ from tests.faults.harness.checker import Findings, check_history
 from tests.faults.harness.clients import Clients
 from tests.faults.harness.cluster import open_cluster
 from tests.faults.harness.concurrent_workload import ID_REQUESTS, OTHER_MODELS, REQUESTS, retrain_concurrently
+from tests.faults.harness.data_links import TransferFault
 from tests.faults.harness.history import DEFAULT_MODEL, TRAFFIC_FILE_NAME, History
 from tests.faults.harness.schedule import run_episode
 from tests.faults.harness.snapshots import ID_SETTINGS
@@ -23,6 +24,12 @@ from tests.faults.harness.waiting import LivenessError, wait_until
 _POLL_INTERVAL_SECONDS = 0.05
 _CONCURRENT_READ_COUNT = 64
 _STACK_DUMP_SECONDS = 0.3
+_TRANSFER_FAULT_PROBABILITIES = {
+    TransferFault.CUT_TRANSFER: 0.01,
+    TransferFault.STALL_TRANSFER: 0.003,
+    TransferFault.DUPLICATE_CHUNK: 0.05,
+    TransferFault.CORRUPT_CHUNK: 0.002,
+}
 
 
 @dataclass(frozen=True)
@@ -61,6 +68,10 @@ class Trial:
         """Train id models. Call it before the first snapshot."""
         self.cluster.snapshots.write_contents(has_ids=True)
         self.clients.submit_retrain = partial(self.clients.submit_retrain, **ID_SETTINGS)
+
+    def disturb_transfers(self):
+        """Apply every `TransferFault` until the trial ends. The nodes need the patch `transfer_every_answer`."""
+        self.cluster.worker_links.transfer_probabilities = _TRANSFER_FAULT_PROBABILITIES
 
     def start_retrains(self):
         self._retraining = self._start_task(self._retrain_continuously(lambda: self._is_stopping))

@@ -1,23 +1,23 @@
-"""Records the WebSocket messages of workers and relays, and duplicates, delays, reorders and replays submissions."""
+"""Records the WebSocket messages of workers and relays, and duplicates, delays, reorders and replays submissions.
+
+A long submission is reassembled from its chunks. The faults then apply to its offers.
+"""
 
 import asyncio
 import contextlib
 import enum
 import random
-import struct
 from collections import defaultdict
 from functools import partial
 
 import msgspec
 
 from detnewton.nodes.transport.negotiation import CONNECT_PATH
+from tests.faults.harness.data_links import DataLink, PayloadAssembler
 from tests.faults.harness.decoding import decode_plain
+from tests.faults.harness.websocket_frames import BINARY_FRAME, PONG_FRAME, FrameParser, UpgradeResponse, encode_frame
 
 UPGRADE_PREFIX = f"GET {CONNECT_PATH}".encode()
-_BINARY_FRAME = 0x82
-_TEXT_FRAME = 0x81
-_PONG_FRAME = 0x8A
-_SINGLE_FRAME_BYTES, _CHUNK_BYTES = 128 << 10, 16_000
 _MAX_DELAY_SECONDS = 1.0
 
 
@@ -34,6 +34,13 @@ class WorkerLinks:
     def __init__(self, history, seed):
         self.probabilities = {}
         """By `MessageFault`."""
+        self.transfer_probabilities = {}
+        """By `TransferFault`."""
+        self._transfer_random = random.Random(f"transfers {seed}")
+        self._assembler = PayloadAssembler()
+        self._long_submissions = {}
+        self._waiting_offers = defaultdict(list)
+        """Both are by node name and payload id. An offer waits while its pushed chunks are incomplete."""
         self._history = history
         self._random = random.Random(seed)
         self._sent = defaultdict(list)
@@ -44,8 +51,44 @@ class WorkerLinks:
         self._withheld = []
         """(node name, message, function that delivers it), in the order of sending."""
 
-    def open_link(self, source, write_upstream, write_downstream):
+    def open_link(self, source, request, write_upstream, write_downstream):
+        if b"control=" in request.partition(b"\r\n")[0]:
+            return DataLink(self, source, write_upstream, write_downstream)
         return _Link(self, self._history, source, write_upstream, write_downstream)
+
+    def draw_transfer_faults(self):
+        probabilities = self.transfer_probabilities.items()
+        faults = {fault for fault, probability in probabilities if self._transfer_random.random() < probability}
+        self._history.disturbance_counts.update(faults)
+        return faults
+
+    def record_chunk(self, source, payload_id, index, data):
+        key = source, payload_id
+        if key in self._long_submissions or not (payload := self._assembler.add_chunk(*key, index, data)):
+            return
+        if (message := decode_plain(payload))["type"] == "Submission":
+            self._long_submissions[key] = message
+            self.record_submission(source, message, link=None)
+            self._history.long_submission_count += 1
+            for link, encoded, offer in self._waiting_offers.pop(key, ()):
+                self.forward_offer(link, encoded, offer)
+
+    def record_submission(self, source, message, link):
+        message["link"] = link
+        (message["id_sums"] or {}).pop("sample", None)  # It is large, and no check reads it.
+        self._history.record_submission(source, message)
+
+    def forward_offer(self, link, encoded, offer):
+        """`hold_messages` sees an offer as its submission. That is unknown until some receiver has pulled it."""
+        payload_id, push_generation = offer["offer"]
+        key = link.source, tuple(payload_id)
+        deliver = partial(self.deliver_submission, link, encoded, offer["tag"])
+        if key in self._long_submissions:
+            self.deliver_message(link.source, self._long_submissions[key] | {"link": link}, deliver)
+        elif push_generation is not None and self._hold_predicates:
+            self._waiting_offers[key].append((link, encoded, offer))
+        else:
+            deliver()
 
     @contextlib.contextmanager
     def hold_messages(self, predicate):
@@ -126,14 +169,13 @@ class _Link:
         self._history = history
         self._write_upstream = write_upstream
         self._write_downstream = write_downstream
-        self._upstream, self._downstream = _FrameParser(), _FrameParser()
+        self._upstream, self._downstream = FrameParser(), FrameParser()
         self.is_open = True
         self._assignments = defaultdict(dict)
         """By slot."""
-        self._forwarded_byte_count = 0
-        """Differs from what the client sent, so the byte counts in the hub's receipts are translated."""
-        self._responses = b""
-        """The HTTP responses so far, or None after the upgrade. A refused upgrade is repeated on the connection."""
+        self._sent_byte_count = self._forwarded_byte_count = 0
+        """They differ after a fault, so the byte counts in the hub's receipts are translated."""
+        self._response = UpgradeResponse()
 
     def __reduce__(self):
         """A submission names its link. Saved traffic keeps the link's identity, without its sockets."""
@@ -146,39 +188,37 @@ class _Link:
         self._forwarded_byte_count += sum(map(len, messages))
         with contextlib.suppress(RuntimeError):
             if self.is_open:
-                self._write_upstream(b"".join(map(_encode_frame, messages)))
+                self._write_upstream(b"".join(map(encode_frame, messages)))
 
     def forward_upstream(self, data):
-        if self._responses is not None:
+        if not self._response.is_complete:
             self._write_upstream(data)
             return
-        for raw_bytes, messages in self._upstream.parse_frames(data):
-            if not messages:
-                self._write_upstream(raw_bytes)
-            for encoded in messages:
+        for frame in self._upstream.parse_frames(data):
+            if frame.kind != BINARY_FRAME:
+                self._write_upstream(frame.raw_bytes)
+                continue
+            self._sent_byte_count += len(frame.payload)
+            for encoded in _split_batch(frame.payload):
                 message = decode_plain(encoded)
                 if message["type"] == "Submission":
-                    message["link"] = self
-                    (message["id_sums"] or {}).pop("sample", None)  # It is large, and no check reads it.
-                    self._history.record_submission(self.source, message)
+                    self._links.record_submission(self.source, message, self)
                     deliver = partial(self._links.deliver_submission, self, encoded, message["tag"])
                     self._links.deliver_message(self.source, message, deliver)
+                elif message["type"] == "AnswerOffered":
+                    self._links.forward_offer(self, encoded, message)
                 else:
                     self.send_upstream(encoded)
 
     def forward_downstream(self, data):
-        frames = data
-        if self._responses is not None:
-            responses = self._responses + data
-            _, is_upgraded, frames = responses.partition(b"HTTP/1.1 101")[2].partition(b"\r\n\r\n")
-            self._responses = None if is_upgraded else responses
-            self._write_downstream(data[: len(data) - len(frames)])
-        for raw_bytes, encoded_messages in self._downstream.parse_frames(frames):
-            self._forward_frame(raw_bytes, encoded_messages)
+        response, frames = self._response.split_data(data)
+        self._write_downstream(response)
+        for frame in self._downstream.parse_frames(frames):
+            self._forward_frame(frame.raw_bytes, _split_batch(frame.payload) if frame.kind == BINARY_FRAME else [])
 
     def _forward_frame(self, raw_bytes, encoded_messages):
-        if raw_bytes[0] == _PONG_FRAME:
-            byte_count = int.from_bytes(raw_bytes[2:]) + self._upstream.message_byte_count - self._forwarded_byte_count
+        if raw_bytes[0] == PONG_FRAME:
+            byte_count = int.from_bytes(raw_bytes[2:]) + self._sent_byte_count - self._forwarded_byte_count
             raw_bytes = raw_bytes[:2] + max(byte_count, 0).to_bytes(8)
         messages = list(map(decode_plain, encoded_messages))
         if [message for message in messages if self._links.record_assignment(self.source, message)]:
@@ -188,7 +228,7 @@ class _Link:
             self._send_downstream(messages, raw_bytes)
             return
         for message, encoded in zip(messages, encoded_messages, strict=True):
-            deliver = partial(self._send_downstream, [message], _encode_frame(encoded, is_masked=False))
+            deliver = partial(self._send_downstream, [message], encode_frame(encoded, is_masked=False))
             self._links.deliver_message(self.source, message, deliver)
 
     def _send_downstream(self, messages, frame):
@@ -201,62 +241,6 @@ class _Link:
                 self._write_downstream(frame)
 
 
-class _FrameParser:
-    """Splits one direction of a connection into WebSocket frames (RFC 6455, section 5.2)."""
-
-    def __init__(self):
-        self._buffer = b""
-        self._chunks = []
-        """The frames of a long message so far: its length, then its chunks."""
-        self.message_byte_count = 0
-
-    def parse_frames(self, data):
-        """Yield the bytes of each complete frame or long message, with the encoded messages that it holds."""
-        self._buffer += data
-        while frame := self._take_frame():
-            raw_bytes, payload = frame
-            is_message = raw_bytes[0] == _BINARY_FRAME
-            if raw_bytes[0] == _TEXT_FRAME or (is_message and self._chunks):
-                self._chunks.append(frame)
-                raw_chunks, (header, *payloads) = zip(*self._chunks, strict=True)
-                if payloads and raw_bytes[0] == _TEXT_FRAME:
-                    assert payload == b"cancelled", f"a long message has the text frame {payload!r}"
-                    self._chunks = []
-                    yield b"".join(raw_chunks), []
-                    continue
-                if sum(map(len, payloads)) < int(header):
-                    continue
-                raw_bytes, payload, self._chunks = b"".join(raw_chunks), b"".join(payloads), []
-            self.message_byte_count += len(payload) if is_message else 0
-            yield raw_bytes, _split_batch(payload) if is_message else []
-
-    def _take_frame(self):
-        buffer = self._buffer
-        if len(buffer) < 2:
-            return None
-        length_bytes = {126: 2, 127: 8}.get(buffer[1] & 0x7F, 0)
-        length = int.from_bytes(buffer[2 : 2 + length_bytes]) if length_bytes else buffer[1] & 0x7F
-        start = 2 + length_bytes + 4 * (buffer[1] >> 7)
-        if len(buffer) < start + length:
-            return None
-        self._buffer = buffer[start + length :]
-        mask = (buffer[2 + length_bytes : start] * length)[:length]
-        payload = int.from_bytes(buffer[start : start + length]) ^ int.from_bytes(mask)
-        return buffer[: start + length], payload.to_bytes(length)
-
-
 def _split_batch(payload):
     is_array = payload[0] >> 4 == 0x9 or payload[0] == 0xDC
     return list(map(bytes, msgspec.msgpack.decode(payload, type=list[msgspec.Raw]))) if is_array else [payload]
-
-
-def _encode_frame(payload, is_masked=True):
-    """Return a binary frame, or the frames of a long message. A client's have the mask 0, and a server's have none."""
-    frames = [(_BINARY_FRAME, payload)]
-    if len(payload) > _SINGLE_FRAME_BYTES:
-        chunks = (payload[start : start + _CHUNK_BYTES] for start in range(0, len(payload), _CHUNK_BYTES))
-        frames = [(_TEXT_FRAME, b"%d" % len(payload)), *((_BINARY_FRAME, chunk) for chunk in chunks)]
-    return b"".join(
-        struct.pack("!BBQ", kind, 0x80 * is_masked | 127, len(data)) + bytes(4 * is_masked) + data
-        for kind, data in frames
-    )

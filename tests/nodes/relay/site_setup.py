@@ -11,7 +11,7 @@ async def start_site(network, request, worker_names="abc", reference_blob=None):
     relay_url, _ = network.start_relay("relay", [replica.url])
     workers = [network.start_scripted_worker(name, [], [relay_url]) for name in worker_names]
     replica.hub.set_assignment(build_assignment())
-    await wait_until_async(lambda: len(replica.get_messages(Inventory)) == len(workers))
+    await wait_until_async(lambda: {item.worker for item in replica.get_messages(Inventory)} == set(worker_names))
     for index, name in enumerate(worker_names):
         replica.hub.send_allocation(build_allocation(name, [index]))
     replica.hub.set_request(request, reference_blob)

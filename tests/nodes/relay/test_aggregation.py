@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from detnewton.formats.codec import encode_value
 from detnewton.formats.splits import SplitSummary
-from detnewton.nodes.relay.aggregation import RoundAggregator, WorkerAnswer, combine_answers
+from detnewton.nodes.relay.aggregation import AnswerGroup, RoundAggregator, WorkerAnswer, combine_answers
 from detnewton.nodes.transport.frames import compute_upstream_limit
-from detnewton.training.retrain.messages import Part, Rejection, RejectionReason
+from detnewton.training.retrain.messages import Part, RejectionReason
 from tests.network_faults.harness import build_contribution, build_request
 
 REQUEST = build_request(dimension=2, is_pooled=True)
@@ -32,17 +32,13 @@ def create_aggregator(awaited_workers=(), request=REQUEST):
     return aggregator
 
 
-def reject_answer(aggregator, worker, reason):
-    aggregator.handle_rejection(Rejection(reason=reason, worker=worker, tag=REQUEST.tag, part_number=1), now=0)
-
-
 def take_workers(aggregator, now=100):
-    return [sorted(answer.contribution.worker for answer in group) for group in aggregator.take_due_groups(now)]
+    return [sorted(answer.contribution.worker for answer in group.answers) for group in aggregator.take_due_groups(now)]
 
 
 def test_sum_is_float64_and_independent_of_arrival_order():
     answers = [build_answer("a", 2.0**40), build_answer("b", 1.0), build_answer("c", 2.0**-20)]
-    forward, backward = (combine_answers(REQUEST.tag, order).hessian for order in (answers, answers[::-1]))
+    forward, backward = (combine_answers(REQUEST.tag, AnswerGroup(order)).hessian for order in (answers, answers[::-1]))
     assert forward.tolist() == backward.tolist() == [2.0**40 + 1] * 3
 
 
@@ -113,13 +109,12 @@ def test_oversized_contribution_enters_no_batch():
 @pytest.mark.parametrize("seed", range(20))
 def test_no_sum_holds_a_part_twice_under_arbitrary_rejections(seed):
     generator, aggregator = random.Random(seed), create_aggregator(a + b for a in "abc" for b in "012")
-    reasons = [RejectionReason.OVERLAPPING_SUM, RejectionReason.DUPLICATE_SHARD, RejectionReason.NOT_ANNOUNCED]
     for _ in range(500):
         worker = generator.choice("abc") + generator.choice("012")
         if generator.random() < 0.6:
             aggregator.add_answer(build_answer(worker), now=0)
         else:
-            reject_answer(aggregator, worker, generator.choice(reasons))
+            aggregator.resubmit_answer((worker, 1), now=0)
         if generator.random() < 0.2:
             for workers in take_workers(aggregator):
                 assert len(workers) == len(set(workers))

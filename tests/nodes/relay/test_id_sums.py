@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.id_optimizer.state import IdLayout
-from detnewton.id_optimizer.sums import IdSums
+from detnewton.id_optimizer.sums import IdSumAccumulator, IdSums
 from detnewton.id_optimizer.task import IdTask
-from detnewton.nodes.relay.aggregation import RoundAggregator, WorkerAnswer, combine_answers
+from detnewton.nodes.relay.aggregation import AnswerGroup, RoundAggregator, WorkerAnswer, combine_answers
 from detnewton.numerics.ids.sparse_vectors import SparseSum
 from detnewton.optimizer.task import RoundTask
 from detnewton.training.retrain.collector import Collector
@@ -48,7 +48,7 @@ def create_aggregator(answers):
 
 
 def take_split_indices(aggregator):
-    return [[answer.part.splits[0] for answer in group] for group in aggregator.take_due_groups(now=100)]
+    return [[answer.part.splits[0] for answer in group.answers] for group in aggregator.take_due_groups(now=100)]
 
 
 def test_supplements_enter_the_sum_unless_they_are_speculative():
@@ -58,11 +58,42 @@ def test_supplements_enter_the_sum_unless_they_are_speculative():
 
 def test_answers_accumulate_while_a_sum_is_sent():
     aggregator = create_aggregator([build_answer("a", 2, 0)])
+    aggregator.set_awaited("c", "east", True)
     aggregator.is_sending_id_sums = True
     aggregator.add_answer(build_answer("b", 2, 1), now=1)
     assert aggregator.get_flush_time() == math.inf and take_split_indices(aggregator) == []
     aggregator.is_sending_id_sums = False
     assert take_split_indices(aggregator) == [[0, 1]]
+
+
+def test_sum_waits_for_a_part_that_is_on_its_way():
+    aggregator = create_aggregator([build_answer("a", 1, 0)])
+    aggregator.is_receiving_id_sums = True
+    assert take_split_indices(aggregator) == []
+    aggregator.add_answer(build_answer("b", 1, 1), now=99)
+    aggregator.is_receiving_id_sums = False
+    assert take_split_indices(aggregator) == [[0, 1]]
+
+
+def test_last_awaited_answer_does_not_wait_for_the_sum_that_is_being_sent():
+    aggregator = create_aggregator([build_answer("a", 1, 0)])
+    aggregator.is_sending_id_sums = True
+    assert take_split_indices(aggregator) == [[0]]
+
+
+def test_answer_is_added_at_once_and_not_kept_in_its_batch():
+    aggregator = create_aggregator([build_answer("a", 1, 0), build_answer("b", 1, 1)])
+    for accumulator, key, id_sums in aggregator.take_additions():
+        accumulator.add_part(key, id_sums)
+    [group] = aggregator.take_due_groups(now=100)
+    assert [answer.id_sums for answer in group.answers] == [None, None]
+    assert combine_answers(REQUEST.tag, group).id_sums.gradients[0].decode_array().tolist() == [2, 2, 2]
+
+
+@pytest.mark.parametrize(("worker", "split_index"), [("b", 0), ("a", 1)], ids=["same_split", "second_step"])
+def test_parts_that_exclude_each_other_enter_no_common_sum(worker, split_index):
+    second = build_answer(worker, 0, split_index)
+    assert take_split_indices(create_aggregator([build_answer("a", 1, 0), second])) == [[0], [split_index]]
 
 
 @pytest.mark.parametrize(
@@ -71,8 +102,12 @@ def test_answers_accumulate_while_a_sum_is_sent():
 )
 def test_leader_admits_a_summed_supplement_of_other_splits(split_index, is_speculative, expected_reason):
     collector = Collector(REQUEST, None, split_count=2)
-    submission = combine_answers(
-        REQUEST.tag, [build_answer("a", 1, 0), build_answer("a", 2, split_index, is_speculative)]
+    answers, accumulator = (
+        [build_answer("a", 1, 0), build_answer("a", 2, split_index, is_speculative)],
+        IdSumAccumulator(),
     )
+    for answer in answers:
+        accumulator.add_part(answer.key, answer.id_sums)
+    submission = combine_answers(REQUEST.tag, AnswerGroup(answers, accumulator))
     assert collector.add_submission(submission, lambda _worker, _part: ("east", 1.0)) == [expected_reason] * 2
     assert collector.is_covered.tolist() == [expected_reason is None] * 2

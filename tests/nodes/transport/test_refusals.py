@@ -6,19 +6,43 @@ import pytest
 from aiohttp import web
 
 from detnewton.formats.codec import decode_value, encode_value
-from detnewton.nodes.transport.frames import WorkerJoined, WorkerLeft, compute_upstream_limit
+from detnewton.nodes.transport.channel import MessageOffered
+from detnewton.nodes.transport.frames import (
+    CONNECTION_ID_HEADER,
+    AnswerOffered,
+    WorkerJoined,
+    WorkerLeft,
+    compute_upstream_limit,
+)
 from detnewton.nodes.transport.negotiation import CONNECT_PATH
+from detnewton.nodes.transport.transfers import PayloadOffer
 from detnewton.security.authority import issue_credentials
 from detnewton.security.credentials import load_relay_credentials, read_token
 from detnewton.security.tls import create_server_context
 from detnewton.security.tokens import Role
-from detnewton.training.retrain.messages import Part, Rejection, RejectionReason, Submission, WorkerIdentity
+from detnewton.training.retrain.messages import (
+    AnnouncedPart,
+    Part,
+    Rejection,
+    RejectionReason,
+    Submission,
+    TransferStatus,
+    WorkerIdentity,
+)
 from detnewton.training.scheduler.messages import WorkerProgress
+from detnewton.transfer.payloads import PayloadId
 from testing.servers import serve_application
 from testing.waiting import wait_until_async
 from tests.network_faults.harness import build_assignment, build_contribution, build_request
 
 TAG = build_request().tag
+SHORT_OFFER = PayloadOffer(PayloadId("0" * 32, 1))
+OVERSIZED_OFFER = PayloadOffer(PayloadId("0" * 32, compute_upstream_limit(0, 1) + 1))
+
+
+def encode_offer(*workers, offer=SHORT_OFFER):
+    parts = [AnnouncedPart(worker, 1, [0], False) for worker in workers]
+    return encode_value(AnswerOffered(TAG, parts, True, offer, False))
 
 
 async def open_websocket(network, replica, token):
@@ -64,11 +88,14 @@ async def test_other_tokens_cannot_connect(network, caplog):
         pytest.param([b"\xdd\xff\xff\xff\xff"], RejectionReason.MALFORMED, id="false_array_length"),
         pytest.param([b"\x81\xa4type\xa2\xff\xff"], RejectionReason.MALFORMED, id="invalid_utf8"),
         pytest.param([encode_value(build_assignment())], RejectionReason.MALFORMED, id="wrong_direction"),
-        pytest.param(["text"], RejectionReason.MALFORMED, id="invalid_length"),
-        pytest.param(["200000", b"x"], RejectionReason.MALFORMED, id="short_chunk"),
+        pytest.param(["text"], RejectionReason.MALFORMED, id="text_frame"),
         pytest.param([encode_submission()], RejectionReason.MALFORMED, id="no_contribution"),
         pytest.param([encode_submission("w", "w")], RejectionReason.MALFORMED, id="batch"),
-        pytest.param([str(compute_upstream_limit(0, 1) + 1)], RejectionReason.OVERSIZED, id="declared_length"),
+        pytest.param([encode_value(MessageOffered(OVERSIZED_OFFER))], RejectionReason.OVERSIZED, id="long_message"),
+        pytest.param([encode_offer("w", offer=OVERSIZED_OFFER)], RejectionReason.OVERSIZED, id="long_answer"),
+        pytest.param([encode_offer()], RejectionReason.MALFORMED, id="offer_without_part"),
+        pytest.param([encode_offer("w", "w")], RejectionReason.MALFORMED, id="offer_of_batch"),
+        pytest.param([encode_value(TransferStatus(TAG, [], []))], RejectionReason.UNAUTHORIZED, id="relay_status"),
         pytest.param([encode_value(WorkerLeft("w"))], RejectionReason.UNAUTHORIZED, id="relay_message"),
     ],
 )
@@ -100,7 +127,7 @@ async def test_worker_cannot_name_another_worker(network):
     replica = await network.start_replica()
     websocket = await open_websocket(network, replica, network.issue_worker_token("w", "s"))
     progress = WorkerProgress(retrain_id="retrain", request_digest="digest", worker="other")
-    for data in (encode_submission("other"), encode_value(progress)):
+    for data in (encode_submission("other"), encode_offer("other"), encode_value(progress)):
         await websocket.send_bytes(data)
         assert [reason for _, reason in await receive_rejections(websocket)] == [RejectionReason.UNAUTHORIZED]
     assert replica.messages == []
@@ -110,7 +137,7 @@ async def test_relay_speaks_only_for_workers_whose_tokens_it_presented(network):
     replica = await network.start_replica()
     websocket = await open_relay_websocket(network, replica)
     tokens = {"w": network.issue_worker_token("w", "s"), "x": network.issue_worker_token("pool:x")}
-    joins = [WorkerJoined(token, name, "site", "1") for name, token in [*tokens.items(), ("x", "invalid")]]
+    joins = [WorkerJoined(token, name, "site", "1", 0.0) for name, token in [*tokens.items(), ("x", "invalid")]]
     await websocket.send_bytes(encode_value(joins))
 
     await websocket.send_bytes(encode_submission("w", "x", hessian=np.ones(6)))
@@ -152,8 +179,8 @@ async def test_site_of_a_pool_worker_comes_from_its_token(network):
     assert worker.identity == WorkerIdentity("pool:b", "east")
 
 
-@pytest.mark.parametrize("version", [1, 2, 3])
-async def test_worker_of_an_earlier_protocol_version_is_told_the_cause(network, caplog, version):
+@pytest.mark.parametrize("version", [1, 9, 12])
+async def test_worker_of_another_protocol_version_is_told_the_cause(network, caplog, version):
     replica = await network.start_replica()
     replica.hub.set_assignment(build_assignment())
     websocket = await network.open_session(network.issue_worker_token("w")).ws_connect(
@@ -162,7 +189,6 @@ async def test_worker_of_an_earlier_protocol_version_is_told_the_cause(network, 
 
     rejection = decode_value(await websocket.receive_bytes(), dict)
 
-    assert rejection.keys() == {"type", "reason", "shard", "worker", "tag", "detail", "part_number"}
     assert f"'w' runs another release: it uses protocol version {version}" in rejection["detail"]
     assert (await websocket.receive()).type is aiohttp.WSMsgType.CLOSE
     assert rejection["detail"] in caplog.text
@@ -176,6 +202,25 @@ async def test_worker_names_the_cause_if_the_hub_lacks_its_protocol_version(netw
     network.start_scripted_worker("w", [f"https://127.0.0.1:{runner.addresses[0][1]}"])
 
     await wait_until_async(lambda: "it runs another release" in caplog.text)
+
+
+async def test_data_connection_needs_the_id_and_the_token_of_its_control_connection(network):
+    replica, token = await network.start_replica(), network.issue_worker_token("w")
+    control = await open_websocket(network, replica, token)
+    query = {"control": control._response.headers[CONNECTION_ID_HEADER], "generation": "0"}
+    cases = [
+        (network.issue_worker_token("other"), query, 401),
+        (token, query | {"control": "unknown"}, 410),
+        (token, query | {"generation": "first"}, 410),
+    ]
+    for case_token, parameters, expected_status in cases:
+        response = await network.open_session(case_token).get(replica.url + CONNECT_PATH, params=parameters)
+        assert response.status == expected_status
+
+    data = await network.open_session(token).ws_connect(replica.url + CONNECT_PATH, params=query)
+    await data.send_bytes(b"no chunk")
+    assert decode_value(await control.receive_bytes(), dict) == {"type": "GenerationStarted", "generation": 1}
+    assert replica.events == [("connect", "w")]
 
 
 async def test_worker_with_the_token_of_a_relay_is_refused(network):

@@ -9,7 +9,7 @@ from detnewton.nodes.transport.registry import Connection
 
 def test_worker_that_its_relay_does_not_report_as_silent_stays_in_contact():
     channel = SimpleNamespace(contact_time=time.monotonic())
-    route = Connection(channel, "relay", is_relay=True, is_fallback=False, is_subscribed=True, reference_digests=set())
+    route = Connection(channel, "relay", is_relay=True, is_subscribed=True)
     route.record_liveness(WorkerLiveness("resumed", is_silent=False))
     route.record_liveness(WorkerLiveness("paused", is_silent=True))
     retrain_end_time = time.monotonic()

@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.formats.codec import compute_digest
-from detnewton.nodes.transport.uplink import Link
 from detnewton.training.retrain.messages import Acknowledgement, Rejection, RejectionReason, Submission
 from detnewton.training.scheduler.messages import Inventory
 from testing.waiting import wait_until_async
@@ -82,38 +81,6 @@ async def test_lost_request_arrives_over_the_standby_path_and_the_worker_returns
     assert hub.get_byte_counts()[0] // len(BLOB) <= 2
 
 
-@pytest.mark.parametrize("site", ["fallback-frozen_relay"], indirect=True)
-async def test_worker_on_a_busy_direct_link_returns_to_its_relay_in_a_later_round(site, monkeypatch):
-    hub, worker, uplink = site.replica.hub, site.worker, site.worker.uplink
-    handle_path_message, path_messages = uplink._handle_path_message, []
-
-    def record_path_message(link, message):
-        handle_path_message(link, message)
-        if link.rank == 0:
-            path_messages.append(message)
-
-    def has_returned():
-        return [link.rank for link in uplink.links if link.is_subscribed] == [0]
-
-    async def run_round(round_number):
-        hub.set_request(request := build_request(round_number, reference_blob=BLOB), BLOB)
-        await worker.wait_for_request(request)
-
-    hub.set_assignment(build_assignment())
-    await run_round(1)
-    site.stall_path()
-    await run_round(2)
-    monkeypatch.setattr(Link, "has_active_transfer", True)
-    monkeypatch.setattr(uplink, "_handle_path_message", record_path_message)
-    for proxy in site.proxies:
-        proxy.restore_traffic()
-    for round_number in range(3, 6):
-        path_messages.clear()
-        await wait_until_async(lambda: path_messages or has_returned())
-        await run_round(round_number)
-    assert has_returned()
-
-
 async def test_assignment_arrives_after_a_stall_between_retrains(site):
     site.stall_path()
     site.replica.hub.set_assignment(build_assignment())
@@ -142,25 +109,6 @@ async def test_repeat_and_its_replies_use_the_standby_path(site, monkeypatch):
 
     assert await wait_until_async(lambda: worker.rejections) == [rejection]
     assert worker.acknowledgements == acknowledgements
-
-
-async def test_site_that_falls_back_receives_a_new_reference_a_few_workers_at_a_time(network, monkeypatch):
-    monkeypatch.setattr("detnewton.nodes.transport.hub.MAX_FALLBACK_TRANSFER_COUNT", 1)
-    replica = await network.start_replica()
-    relay_url, stop_relay = network.start_relay("relay", [replica.url])
-    workers = [network.start_scripted_worker(name, [replica.url], [relay_url]) for name in "abcd"]
-    replica.hub.set_assignment(build_assignment())
-    await stop_relay()
-    await wait_until_async(lambda: all(worker.assignment for worker in workers))
-    sent_blob_counts = []
-    for worker in workers:
-        worker.uplink._on_reference = lambda *_: sent_blob_counts.append(replica.hub.get_byte_counts()[0] // len(BLOB))
-
-    replica.hub.set_request(request := build_request(reference_blob=BLOB), BLOB)
-
-    for worker in workers:
-        await worker.wait_for_request(request)
-    assert sent_blob_counts == [1, 2, 3, 4]
 
 
 async def test_references_of_alternating_models_arrive_once_before_their_retrains(network):

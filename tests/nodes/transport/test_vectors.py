@@ -67,4 +67,4 @@ async def test_worker_fetches_no_vector_of_a_request_that_it_refuses(network):
     await worker.wait_for_request(request)
 
     assert worker.request.vectors == dict.fromkeys(request.vectors, b"")
-    assert not worker.uplink._vectors
+    assert not worker.uplink.downloads.vectors

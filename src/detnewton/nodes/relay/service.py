@@ -1,6 +1,7 @@
 """Joins a relay's hub, towards its workers, to its uplink, towards the replicas."""
 
 import asyncio
+import itertools
 import logging
 import math
 import time
@@ -9,15 +10,25 @@ from dataclasses import dataclass, field
 import msgspec
 
 from detnewton.concurrency.resources import count_cores
-from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.config.consensus import compute_majority
 from detnewton.formats.codec import encode_value
-from detnewton.nodes.relay.aggregation import RoundAggregator, WorkerAnswer, combine_answers
+from detnewton.nodes.relay.aggregation import RoundAggregator, WorkerAnswer
+from detnewton.nodes.relay.forwarding import RoundForwarder, SumWork
 from detnewton.nodes.transport.channel import Heartbeat
 from detnewton.nodes.transport.dialer import RELAY_HEARTBEAT
-from detnewton.nodes.transport.frames import LAST_RESORT_DELAY_SECONDS, PathMessage, Preload, WorkerLeft, WorkerLiveness
+from detnewton.nodes.transport.frames import (
+    LAST_RESORT_DELAY_SECONDS,
+    AnswerOffered,
+    PathMessage,
+    Preload,
+    PullGranted,
+    PullProposed,
+    WorkerLeft,
+    WorkerLiveness,
+)
 from detnewton.nodes.transport.hub import Hub
-from detnewton.nodes.transport.registry import ConnectedWorker
+from detnewton.nodes.transport.puller import CHECK_SECONDS
+from detnewton.nodes.transport.registry import ConnectedWorker, Connection
 from detnewton.nodes.transport.uplink import Link, Uplink
 from detnewton.security.tokens import TokenVerifier
 from detnewton.training.retrain.messages import (
@@ -29,8 +40,10 @@ from detnewton.training.retrain.messages import (
     RoundTag,
     Submission,
     WorkerMessage,
+    reject_contribution,
 )
 from detnewton.training.scheduler.messages import Allocation, WorkerProgress
+from detnewton.transfer.payloads import Payload, PayloadId
 
 logger = logging.getLogger(__name__)
 
@@ -40,8 +53,8 @@ UNAVAILABLE_MESSAGE = "the relay does not reach the leading replica"
 _HUB_HEARTBEAT = Heartbeat(RELAY_HEARTBEAT.interval_seconds, max_silent_intervals=20)
 _PROGRESS_DELAY_SECONDS = 0.05
 """Reports are held this long, so that many share a frame."""
-_WRITE_POLL_SECONDS = 0.02
-_REPEAT_INTERVAL_SECONDS = 0.5
+_REPEAT_CHECK_COUNT = 3
+"""Unanswered probes and offers are repeated at every third periodic status."""
 _URGENT_DELAY_SECONDS = 0.005
 """For an inventory or a failure, on which the leader's next allocation depends."""
 
@@ -67,6 +80,9 @@ class Relay:
             on_path_message=self.hub.forward_path_message,
             on_listing_request=lambda request: self.hub.send_listing_request(request),
             on_replica_urls=self.hub.set_replica_urls,
+            on_pull_granted=self._handle_pull_grant,
+            on_slow_path=self.hub.announce_slow_upstream,
+            on_download_progress=self.hub.announce_delayed_chunks,
         )
         self._replica_count = replica_count
         self._is_leader_unreachable = self._is_leader_stalled = False
@@ -74,13 +90,13 @@ class Relay:
         self._workers: dict[str, _RelayedWorker] = {}
         self._reports: list[WorkerMessage] = []
         self._report_deadline = math.inf
-        self._aggregators: dict[str, RoundAggregator] = {}
+        self._rounds: dict[str, RoundForwarder] = {}
         """By slot."""
-        self._retrain_ids: dict[str, str] = {}
+        self._assignments: dict[str, Assignment] = {}
         """By slot."""
         self._flush_timer: asyncio.TimerHandle | None = None
         self._flush_time = math.inf
-        self._due_sums: asyncio.Queue[tuple[RoundAggregator, list[WorkerAnswer]]] = asyncio.Queue()
+        self._sum_work: asyncio.Queue[SumWork] = asyncio.Queue()
 
     def is_available(self) -> bool:
         """Return whether the relay can expect to reach the leader. Otherwise its workers should use another path."""
@@ -119,38 +135,21 @@ class Relay:
             self.hub.close_connections()
 
     async def run(self) -> None:
-        """Form and send sums, one at a time."""
+        """Add to the sums and close them, one step at a time and in order."""
         while True:
-            aggregator, answers = await self._due_sums.get()
-            await self._send_sum(aggregator, answers)
-            if aggregator.is_sending_id_sums:
-                if link := self.uplink.active_link:
-                    await self._wait_until_written(link)
-                aggregator.is_sending_id_sums = False
-                self._schedule_flush()
+            await (await self._sum_work.get())()
+            self._schedule_flush()
 
     async def repeat_notices(self) -> None:
-        """Repeat the unanswered probes, `UploadPending` and `UpstreamBusy`. Runs until it is cancelled."""
-        while True:
-            await asyncio.sleep(_REPEAT_INTERVAL_SECONDS)
-            self.hub.repeat_probes()
-            if (link := self.uplink.active_link) and link.has_active_transfer:
-                self.hub.announce_upstream_transfer(time.monotonic() < link.slow_time + 2 * _REPEAT_INTERVAL_SECONDS)
-                workers = {name for name, state in self._workers.items() if state.early_submissions}
-                workers.update(name for item in self._aggregators.values() for name, _ in item.unanswered_parts)
-                for worker in workers:
-                    self.hub.announce_pending_upload(worker)
-
-    async def _wait_until_written(self, link: Link) -> None:
-        """Also return when the relay follows another link, because this one may have stalled."""
-        while link is self.uplink.active_link and link.channel.is_writing:
-            await asyncio.sleep(_WRITE_POLL_SECONDS)
-
-    async def _send_sum(self, aggregator: RoundAggregator, answers: list[WorkerAnswer]) -> None:
-        if aggregator in self._aggregators.values():
-            submission = await run_in_daemon_thread(combine_answers, aggregator.tag, answers, count_cores())
-            if aggregator in self._aggregators.values():
-                self.uplink.send_message(submission)
+        """Report the parts in transit, and repeat the unanswered probes and offers. Runs until it is cancelled."""
+        for check_count in itertools.count():
+            await asyncio.sleep(CHECK_SECONDS)
+            for forwarder in self._rounds.values():
+                forwarder.send_status()
+            self._schedule_flush()
+            if check_count % _REPEAT_CHECK_COUNT == 0:
+                self.hub.repeat_probes()
+                self.uplink.outbox.repeat_offers()
 
     # Events from the replicas.
 
@@ -164,8 +163,12 @@ class Relay:
     def handle_assignment(self, assignment: Assignment | None, slot: str) -> None:
         for state in self._workers.values():
             state.allocations.pop(slot, None)
-        self._aggregators.pop(slot, None)
-        self._retrain_ids[slot] = assignment.retrain_id if assignment else ""
+        if assignment != self._assignments.pop(slot, None):
+            self._close_round(slot)
+        elif slot in self._rounds:
+            self._rounds[slot].handle_new_path()
+        if assignment is not None:
+            self._assignments[slot] = assignment
         self.hub.set_assignment(assignment, slot)
         self._replay_early_submissions()
 
@@ -178,10 +181,12 @@ class Relay:
             self._update_awaited(allocation.slot, {allocation.worker: state})
 
     def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None, slot: str) -> None:
-        self._aggregators.pop(slot, None)
-        if request is not None:
-            self._aggregators[slot] = RoundAggregator(request, time.monotonic())
-            self._update_awaited(slot, self._workers)
+        if request is None or slot not in self._rounds or self._rounds[slot].tag != request.tag:
+            self._close_round(slot)
+        if request is not None and slot not in self._rounds:
+            aggregator = RoundAggregator(request, time.monotonic(), count_cores())
+            self._rounds[slot] = RoundForwarder(aggregator, self.hub.answers, self.uplink, self._sum_work.put_nowait)
+        self._update_awaited(slot, self._workers)
         self.hub.set_request(request, reference_blob, slot)
         self._replay_early_submissions()
 
@@ -189,16 +194,18 @@ class Relay:
         self.hub.set_preload(preload)
 
     def handle_rejection(self, rejection: Rejection) -> None:
-        if aggregator := self._find_aggregator(rejection.tag):
-            aggregator.handle_rejection(rejection, time.monotonic())
-            self._schedule_flush()
         if rejection.reason is not RejectionReason.OVERLAPPING_SUM:
             self.hub.send_rejection(rejection)
+        elif (forwarder := self._find_round(rejection.tag)) and rejection.part_number is not None:
+            forwarder.resubmit_part((rejection.worker, rejection.part_number))
+            self._schedule_flush()
 
     def handle_acknowledgement(self, acknowledgement: Acknowledgement) -> None:
-        if aggregator := self._find_aggregator(acknowledgement.tag):
-            aggregator.unanswered_parts.discard((acknowledgement.worker, acknowledgement.part_number))
         self.hub.send_acknowledgement(acknowledgement)
+
+    def _handle_pull_grant(self, message: PullGranted) -> None:
+        if (forwarder := self._find_round(message.tag)) and not forwarder.holds_part(message.key):
+            self.hub.answers.pull_part(message.tag, message.key)
 
     # Events from the workers.
 
@@ -214,6 +221,26 @@ class Relay:
             link.channel.send(encode_value(message), message)
         return link is not None or self._is_leader_stalled
 
+    def find_payload(self, payload_id: PayloadId) -> Payload | None:
+        return self.uplink.downloads.find_payload(payload_id)
+
+    def may_pull_repeat(self, connection: Connection, message: AnswerOffered) -> bool:
+        """Only the leader knows whether another path is delivering the part."""
+        forwarder, key = self._find_round(message.tag), message.parts[0].key
+        if forwarder and not forwarder.holds_part(key) and (link := self.uplink.active_link):
+            proposal = PullProposed(message.tag, key)
+            link.channel.send(encode_value(proposal), proposal)
+        return False
+
+    def handle_started_pull(self, message: AnswerOffered) -> None:
+        """A pushed answer has usually been admitted by the next periodic status, which then need not name it."""
+        if (forwarder := self._find_round(message.tag)) and message.offer.push_generation is None:
+            self._send_reports()
+            forwarder.send_status()
+
+    def handle_unknown_tag(self, connection: Connection, message: AnswerOffered) -> None:
+        """The worker repeats an early offer, and gets the next request after a late one."""
+
     def handle_connect(self, worker: ConnectedWorker) -> None:
         self._workers[worker.identity.name] = _RelayedWorker(worker.identity.site)
         self.announce_worker(worker.identity.name)
@@ -222,7 +249,7 @@ class Relay:
         name = worker.identity.name
         self.hub.discard_allocations(name)  # The leader sends the newest ones when the worker returns.
         state = _RelayedWorker(self._workers.pop(name).site)
-        for slot in self._aggregators:
+        for slot in self._rounds:
             self._update_awaited(slot, {name: state})
         self._send_reports()
         self._send_to_replicas(encode_value(WorkerLeft(name)))
@@ -240,29 +267,33 @@ class Relay:
     def _handle_submission(self, submission: Submission) -> list[Rejection]:
         [contribution] = submission.contributions
         worker = contribution.worker
-        if (aggregator := self._find_aggregator(submission.tag)) is None:
+        retrain_ids = [assignment.retrain_id for assignment in self._assignments.values()]
+        if (forwarder := self._find_round(submission.tag)) is None:
             if (link := self.uplink.active_link) and (not submission.is_atomic or self._is_late(submission.tag)):
                 self._send_reports()  # The leader names the reason and counts it.
                 data = encode_value(msgspec.structs.replace(submission, hessian=None, id_sums=None))
                 link.channel.send(data, (Submission, worker, submission.tag.retrain_id))
                 return []
-            if link and worker in self._workers and submission.tag.retrain_id in self._retrain_ids.values():
+            if link and worker in self._workers and submission.tag.retrain_id in retrain_ids:
                 self._store_early_submission(self._workers[worker], submission)
                 return []
             reason: RejectionReason | None = RejectionReason.NOT_LEADER
+        elif worker not in self._workers:  # It has disconnected since its last chunk.
+            reason = RejectionReason.NOT_LEADER
         else:
             site = self._workers[worker].site
-            answer = WorkerAnswer(contribution, submission.hessian, site, submission.parts[0], submission.id_sums)
-            reason = aggregator.add_answer(answer, time.monotonic())
+            reason = forwarder.add_answer(
+                WorkerAnswer(contribution, submission.hessian, site, submission.parts[0], submission.id_sums)
+            )
             self._schedule_flush()
         if reason is None:
             return []
         logger.info("submission rejected", extra={"reason": reason, "worker": worker})
-        return [Rejection(reason=reason, worker=worker, tag=submission.tag)]
+        return [reject_contribution(contribution, submission.tag, reason)]
 
     def _is_late(self, tag: RoundTag) -> bool:
         """Return whether a request of a later round or epoch has arrived."""
-        tags = (item.tag for item in self._aggregators.values() if item.tag.retrain_id == tag.retrain_id)
+        tags = (item.tag for item in self._rounds.values() if item.tag.retrain_id == tag.retrain_id)
         return any((other.epoch, other.round_number) > (tag.epoch, tag.round_number) for other in tags)
 
     def _store_early_submission(self, state: _RelayedWorker, submission: Submission) -> None:
@@ -278,19 +309,23 @@ class Relay:
                 for rejection in self._handle_submission(submission):
                     self.hub.send_rejection(rejection)
 
-    def _find_aggregator(self, tag: RoundTag | None) -> RoundAggregator | None:
-        return next((aggregator for aggregator in self._aggregators.values() if aggregator.tag == tag), None)
+    def _find_round(self, tag: RoundTag | None) -> RoundForwarder | None:
+        return next((forwarder for forwarder in self._rounds.values() if forwarder.tag == tag), None)
+
+    def _close_round(self, slot: str) -> None:
+        if forwarder := self._rounds.pop(slot, None):
+            forwarder.is_closed = True
 
     def _update_awaited(self, slot: str, workers: dict[str, _RelayedWorker]) -> None:
-        if aggregator := self._aggregators.get(slot):
+        if forwarder := self._rounds.get(slot):
             for name, state in workers.items():
                 _, has_primaries = state.allocations.get(slot, (0, False))
-                aggregator.set_awaited(name, state.site, has_primaries and self.hub.is_subscribed(name))
+                forwarder.aggregator.set_awaited(name, state.site, has_primaries and self.hub.is_subscribed(name))
             self._schedule_flush()
 
     def _schedule_flush(self) -> None:
         """Flush now if anything is due. A timer that is set too early stays, and is set again when it fires."""
-        flush_time = min([self._report_deadline, *(item.get_flush_time() for item in self._aggregators.values())])
+        flush_time = min([self._report_deadline, *(item.get_flush_time() for item in self._rounds.values())])
         if flush_time >= self._flush_time:
             return
         if self._flush_timer is not None:
@@ -304,14 +339,8 @@ class Relay:
     def _flush_due_messages(self) -> None:
         self._flush_time = math.inf
         self._send_reports()
-        for aggregator in self._aggregators.values():
-            for answers in aggregator.take_due_groups(time.monotonic()):
-                is_id_sum = answers[0].id_sums is not None and not answers[0].part.is_speculative
-                if is_id_sum or (len(answers) > 1 and answers[0].hessian is not None):
-                    aggregator.is_sending_id_sums |= is_id_sum
-                    self._due_sums.put_nowait((aggregator, answers))
-                else:
-                    self.uplink.send_message(combine_answers(aggregator.tag, answers))
+        for forwarder in self._rounds.values():
+            forwarder.send_due_groups()
         self._schedule_flush()
 
     def _send_reports(self) -> None:

@@ -19,26 +19,23 @@ from detnewton.nodes.transport.backoff import Backoff
 from detnewton.nodes.transport.channel import MAX_FRAME_BYTES, FrameError, Heartbeat, MessageChannel
 from detnewton.nodes.transport.frames import (
     AGE_PARAMETER,
+    CONNECTION_ID_HEADER,
+    CONTROL_PARAMETER,
+    GENERATION_PARAMETER,
     LAST_RESORT_DELAY_SECONDS,
     LAST_RESORT_PARAMETER,
     MAX_DOWNSTREAM_BYTES,
     WORKER_COUNT_HEADER,
     DownstreamMessage,
 )
-from detnewton.nodes.transport.negotiation import (
-    CONNECT_PATH,
-    MAX_VERSION_PARAMETER,
-    MIN_PROTOCOL_VERSION,
-    VERSION_HEADER,
-    get_supported_versions,
-)
+from detnewton.nodes.transport.negotiation import CONNECT_PATH, PROTOCOL_VERSION
+from detnewton.nodes.transport.transfers import MAX_CHUNK_FRAME_BYTES, MAX_DATA_CONNECTION_COUNT, Transfers
 from detnewton.nodes.transport.uplink import FALLBACK_RANK, Link, Uplink
+from detnewton.security.http import describe_request_error
 from detnewton.training.retrain.messages import WorkerIdentity
 
 logger = logging.getLogger(__name__)
 
-_MAX_ANNOUNCED_REFERENCE_COUNT = 64
-"""A handshake's request line may have 8,190 bytes. The hub sends the other blobs again."""
 RELAY_HEARTBEAT = Heartbeat(interval_seconds=1.0, max_silent_intervals=3)
 """A worker that has lost a relay needs a new standby path. A stopped replica is replaced by an election."""
 _CONNECT_TIMEOUT_SECONDS = 10.0
@@ -47,10 +44,12 @@ _STANDBY_DELAY_SECONDS = 0.5
 _STANDBY_SPREAD_SECONDS = 0.04
 """For each worker at the same hub. A handshake costs a hub about a tenth of this in CPU time."""
 _STABLE_CONNECTION_SECONDS = 2.0
+_MIN_DISTANT_HANDSHAKE_SECONDS = 0.03
+"""A handshake takes three round trips. Beyond about 10 ms for each, one connection's window limits a transfer."""
 _WARNING_DELAY_SECONDS = 5.0
 _REFUSAL_CAUSES = {
     401: "the credential was refused",
-    404: f"it runs another release, without protocol version {MIN_PROTOCOL_VERSION}; upgrade that node",
+    404: f"it runs another release, without protocol version {PROTOCOL_VERSION}; all nodes must run the same release",
 }
 
 
@@ -80,6 +79,8 @@ class Dialer:
         self._start_time = self._last_link_time = time.monotonic()
         self._failure_start_times: dict[str, float] = {}
         self._logged_refusals: dict[str, str | None] = {}
+        self._handshake_seconds: dict[str, float] = {}
+        """By URL: the shortest so far."""
 
     async def connect_replicas(self, urls: Sequence[str]) -> None:
         """Keep two connections to every replica until cancelled, so that no failover or stall needs a handshake."""
@@ -117,7 +118,8 @@ class Dialer:
     def _needs_fallback(self) -> bool:
         links, active = self._uplink.links, self._uplink.active_link
         has_standby = sum(link.rank < FALLBACK_RANK for link in links) >= 2 and not self._has_only_stalled_relays()
-        return not has_standby or bool(active and active.rank == FALLBACK_RANK)
+        is_sending = any(link.rank == FALLBACK_RANK and self._uplink.outbox.is_sending(link.channel) for link in links)
+        return not has_standby or is_sending or bool(active and active.rank == FALLBACK_RANK)
 
     def _has_only_stalled_relays(self) -> bool:
         links = [link for link in self._uplink.links if link.rank < FALLBACK_RANK]
@@ -135,14 +137,15 @@ class Dialer:
                 await self._delay_standby_handshake(group, rank)
             for url in urls:
                 is_last_resort = not group and rank < FALLBACK_RANK and self._has_no_path()
-                if channel := await self._open_channel(url, heartbeat, rank > 0, is_last_resort):
+                if opened := await self._open_channel(url, heartbeat, rank > 0, is_last_resort):
+                    channel, connection_id = opened
                     link = Link(url, channel, group, rank, is_subscribed=rank == 0)
                     if heartbeat is RELAY_HEARTBEAT:
                         channel.on_liveness = partial(self._suspect_silent_link, link)
                     async with AsyncExitStack() as stack:
                         if is_last_resort:
                             await stack.enter_async_context(run_in_background(self._close_when_replaced(link)))
-                        await self._serve_link(link, backoff)
+                        await self._serve_link(link, connection_id, backoff)
             await asyncio.sleep(backoff.draw_delay())
 
     def _suspect_silent_link(self, link: Link) -> None:
@@ -176,30 +179,74 @@ class Dialer:
 
     async def _open_channel(
         self, url: str, heartbeat: Heartbeat, is_standby: bool, is_last_resort: bool
-    ) -> MessageChannel[DownstreamMessage] | None:
-        digests = list(self._uplink.references)[-_MAX_ANNOUNCED_REFERENCE_COUNT:]
-        query = self._query | ({"standby": "1"} if is_standby else {"references": " ".join(digests)})
+    ) -> tuple[MessageChannel[DownstreamMessage], str] | None:
+        """Return a control connection and its id."""
+        query = self._query | ({"standby": "1"} if is_standby else {})
         query |= {LAST_RESORT_PARAMETER: "1"} if is_last_resort else {}
         query[AGE_PARAMETER] = str(round(1000 * (time.monotonic() - self._start_time)))
-        query[MAX_VERSION_PARAMETER] = str(get_supported_versions()[-1])
         try:
-            async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
-                websocket = await self._session.ws_connect(
-                    url.rstrip("/") + CONNECT_PATH, params=query, autoping=False, max_msg_size=MAX_FRAME_BYTES
-                )
+            websocket = await self._open_websocket(url, query, MAX_FRAME_BYTES)
         except (aiohttp.ClientError, OSError) as error:
             self._report_failure(url, error)
             return None
         self._failure_start_times.pop(url, None)
         self._logged_refusals.pop(url, None)
         # aiohttp has no public way to read the handshake's headers, or to close without waiting for the peer.
+        headers, transport = websocket._response.headers, websocket._writer.transport
         if not is_standby:
-            self._peer_worker_count = int(websocket._response.headers.get(WORKER_COUNT_HEADER, 0))
+            self._peer_worker_count = int(headers.get(WORKER_COUNT_HEADER, 0))
         channel = MessageChannel[DownstreamMessage](
-            websocket, websocket._writer.transport, DownstreamMessage, heartbeat
+            websocket, transport, DownstreamMessage, heartbeat, self._uplink.puller
         )
-        channel.protocol_version = int(websocket._response.headers.get(VERSION_HEADER, MIN_PROTOCOL_VERSION))
-        return channel
+        return channel, headers.get(CONNECTION_ID_HEADER, "")
+
+    async def _open_websocket(
+        self, url: str, query: dict[str, str], max_frame_bytes: int
+    ) -> aiohttp.ClientWebSocketResponse:
+        start_time = time.monotonic()
+        async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
+            websocket = await self._session.ws_connect(
+                url.rstrip("/") + CONNECT_PATH, params=query, autoping=False, max_msg_size=max_frame_bytes
+            )
+        seconds = time.monotonic() - start_time
+        self._handshake_seconds[url] = min(seconds, self._handshake_seconds.get(url, seconds))
+        return websocket
+
+    async def _maintain_data_connections(self, url: str, transfers: Transfers, connection_id: str) -> None:
+        """Open as many as the transfers require, and keep them. Runs until it is cancelled."""
+        tasks: set[asyncio.Task[None]] = set()
+        backoff = Backoff()
+
+        def end_task(task: asyncio.Task[None]) -> None:
+            tasks.remove(task)
+            transfers.requirement_changes.notify_waiters()
+
+        async with asyncio.TaskGroup() as group:
+            while True:
+                is_distant = self._handshake_seconds[url] > _MIN_DISTANT_HANDSHAKE_SECONDS
+                count = min(transfers.required_connection_count, MAX_DATA_CONNECTION_COUNT if is_distant else 1)
+                while len(tasks) < count:
+                    task = group.create_task(self._run_data_connection(url, transfers, connection_id, backoff))
+                    tasks.add(task)
+                    task.add_done_callback(end_task)
+                await transfers.requirement_changes.get_next_change().wait()
+
+    async def _run_data_connection(self, url: str, transfers: Transfers, connection_id: str, backoff: Backoff) -> None:
+        generation = transfers.generation
+        query = {CONTROL_PARAMETER: connection_id, GENERATION_PARAMETER: str(generation)}
+        try:
+            websocket = await self._open_websocket(url, query, MAX_CHUNK_FRAME_BYTES)
+        except (aiohttp.ClientError, OSError) as error:
+            logger.info("cannot open a data connection to %s: %s", url, describe_request_error(error))
+            await asyncio.sleep(backoff.draw_delay())
+            return
+        backoff.reset()
+        try:
+            await transfers.serve_connection(websocket, websocket._writer.transport, generation)
+        finally:
+            websocket._writer.transport.abort()
+            await websocket.close()
+        await asyncio.sleep(backoff.draw_delay())
 
     def _report_failure(self, url: str, error: Exception) -> None:
         """Log one warning for each refusal, and for each outage that outlasts a normal restart."""
@@ -212,12 +259,16 @@ class Dialer:
             cause = refusal or str(error) or type(error).__name__
             logger.warning("cannot connect to %s, retrying: %s", url, cause)
 
-    async def _serve_link(self, link: Link, backoff: Backoff) -> None:
+    async def _serve_link(self, link: Link, connection_id: str, backoff: Backoff) -> None:
         start_time = time.monotonic()
         self._uplink.add_link(link)
         try:
-            while (messages := await link.channel.receive(lambda: MAX_DOWNSTREAM_BYTES)) is not None:
-                self._uplink.handle_messages(link, messages)
+            await run_until_first_exit(
+                link.channel.receive_messages(
+                    lambda messages: self._uplink.handle_messages(link, messages), lambda: MAX_DOWNSTREAM_BYTES
+                ),
+                self._maintain_data_connections(link.url, link.channel.transfers, connection_id),
+            )
             logger.info("connection to %s closed", link.url)
         except FrameError as error:
             logger.warning("closing the connection to %s: %s", link.url, error)

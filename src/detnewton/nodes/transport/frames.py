@@ -3,17 +3,24 @@
 Downstream is from a hub (on a replica or a relay) to its client (a relay or a worker); upstream is the reverse.
 """
 
+from typing import Annotated
+
 import msgspec
 
 from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
+from detnewton.nodes.transport.transfers import PayloadOffer
 from detnewton.optimizer.task import RoundTask, count_hessian_values
 from detnewton.training.retrain.messages import (
     Acknowledgement,
+    AnnouncedPart,
     Assignment,
     ListingRequest,
+    PartKey,
     Rejection,
     RoundRequest,
+    RoundTag,
+    TransferStatus,
     WorkerMessage,
 )
 from detnewton.training.scheduler.messages import Allocation
@@ -25,6 +32,10 @@ LAST_RESORT_PARAMETER = "last_resort"
 LAST_RESORT_DELAY_SECONDS = 2.0
 WORKER_COUNT_HEADER = "Detnewton-Worker-Count"
 """In the handshake's response: the number of workers at the hub, by which clients spread their standby handshakes."""
+CONNECTION_ID_HEADER = "Detnewton-Connection-Id"
+"""In the handshake's response of a control connection."""
+CONTROL_PARAMETER, GENERATION_PARAMETER = "control", "generation"
+"""In the handshake's query of a data connection: the id of its control connection, and `Transfers.generation`."""
 
 # An inventory, an allocation or a progress report of 250,000 splits, at 250 bytes each, fits in this size.
 _BASE_MESSAGE_BYTES = 64 << 20
@@ -58,42 +69,46 @@ class RequestCleared(msgspec.Struct, frozen=True, tag=True):
     slot: str = ""
 
 
-class ReferenceBlob(msgspec.Struct, frozen=True, tag="Reference"):
-    """For a client that is not known to hold it. See `needs_reference` for the order."""
+class ReferenceOffered(msgspec.Struct, frozen=True, tag=True):
+    """A reference that a client pulls, if it lacks it, before a request needs it."""
 
-    blob: bytes
-
-
-class VectorBlob(msgspec.Struct, frozen=True, tag=True):
-    """One of `RoundRequest.vectors`, in answer to `VectorsMissing`."""
-
-    digest: str
-    blob: bytes
+    offer: PayloadOffer
 
 
-class VectorsMissing(msgspec.Struct, frozen=True, tag=True):
-    """Sent once for each request, on one path. The hub ignores the digests that no current request names."""
+class AnswerOffered(msgspec.Struct, frozen=True, tag=True):
+    """Stands in for a long `Submission`, which is the payload. Later messages do not wait for that."""
 
-    digests: list[str]
+    tag: RoundTag
+    parts: Annotated[list[AnnouncedPart], msgspec.Meta(min_length=1)]
+    is_atomic: bool
+    offer: PayloadOffer
+    is_repeat: bool
+    """It has been offered before, on this path or another."""
 
 
-class ReferenceHeld(msgspec.Struct, frozen=True, tag=True):
-    """The client has received this blob, from any hub."""
+class PullProposed(msgspec.Struct, frozen=True, tag=True):
+    """A relay asks whether to pull a part whose offer a worker has repeated."""
 
-    digest: str
+    tag: RoundTag
+    key: PartKey
 
 
-class ReferenceMissing(msgspec.Struct, frozen=True, tag=True):
-    """The client has evicted this blob, or lacks it for the current request."""
+class PullGranted(msgspec.Struct, frozen=True, tag=True):
+    """The leader lacks the part of a `PullProposed`, and no other path is delivering it."""
 
-    digest: str
+    tag: RoundTag
+    key: PartKey
+
+
+class DownloadAdvancing(msgspec.Struct, frozen=True, tag=True):
+    """From a client, repeatedly while it pulls a long message or what a request needs."""
+
+    is_blocking: bool
+    """Until the pull ends, the client's workers cannot work on the request or report on it."""
 
 
 class Subscribe(msgspec.Struct, frozen=True, tag=True):
     """Asks for the hub's state and its changes on a standby connection, which otherwise carries only replies."""
-
-    reference_digests: list[str]
-    """The blobs that the client holds."""
 
 
 class Unsubscribe(msgspec.Struct, frozen=True, tag=True):
@@ -124,14 +139,8 @@ class UpstreamStalled(msgspec.Struct, frozen=True, tag=True):
     """From a relay to its workers: all of its connections to the leader have stalled."""
 
 
-class UploadPending(msgspec.Struct, frozen=True, tag=True):
-    """From a relay, repeatedly: it has a part of the worker, which waits for a transfer that advances."""
-
-
-class UpstreamBusy(msgspec.Struct, frozen=True, tag=True):
-    """From a relay, repeatedly during a transfer to or from the leader. Workers choose between their relays by it."""
-
-    is_slow: bool
+class PathSlow(msgspec.Struct, frozen=True, tag=True):
+    """A transfer to or from the client is far slower than the others of its site. A relay passes it on."""
 
 
 class PathProbe(msgspec.Struct, frozen=True, tag=True):
@@ -148,10 +157,10 @@ class WorkerJoined(msgspec.Struct, frozen=True, tag=True):
     site: str
     process_id: str
     """Unique to the process. It begins with the process's wall-clock start time."""
+    age_seconds: float
+    """Since the process started, by monotonic clocks, when the message was sent."""
     is_standby: bool = False
     """The worker is not subscribed at this relay. The relay repeats the message when that changes."""
-    age_seconds: float | None = None
-    """Since the process started, by monotonic clocks, when the message was sent. Release 0.5.0 omits it."""
 
 
 class WorkerLeft(msgspec.Struct, frozen=True, tag=True):
@@ -159,13 +168,12 @@ class WorkerLeft(msgspec.Struct, frozen=True, tag=True):
 
 
 class WorkerLiveness(msgspec.Struct, frozen=True, tag=True):
-    """A relay reports that a worker has missed its heartbeat, or has sent bytes after a silence.
-
-    It is repeated while a transfer to or from the worker advances, which holds up the worker's reports.
-    """
+    """A relay reports that a worker has missed its heartbeat, or has sent bytes after a silence."""
 
     worker: str
     is_silent: bool
+    is_blocked: bool = False
+    """The worker waits for a transfer that advances. The relay repeats the message for that time."""
 
 
 class WorkerReplaced(msgspec.Struct, frozen=True, tag=True):
@@ -178,9 +186,10 @@ class WorkerReplaced(msgspec.Struct, frozen=True, tag=True):
 PathMessage = PathStalled | PathProbe
 UpstreamMessage = (
     WorkerMessage
-    | ReferenceHeld
-    | ReferenceMissing
-    | VectorsMissing
+    | AnswerOffered
+    | PullProposed
+    | TransferStatus
+    | DownloadAdvancing
     | WorkerJoined
     | WorkerLeft
     | WorkerLiveness
@@ -194,8 +203,8 @@ DownstreamMessage = (
     | Allocation
     | RoundRequest
     | RequestCleared
-    | ReferenceBlob
-    | VectorBlob
+    | ReferenceOffered
+    | PullGranted
     | Preload
     | Rejection
     | Acknowledgement
@@ -203,8 +212,7 @@ DownstreamMessage = (
     | WorkerReplaced
     | EpochStarted
     | UpstreamStalled
-    | UploadPending
-    | UpstreamBusy
+    | PathSlow
     | ReplicaUrls
     | PathMessage
 )

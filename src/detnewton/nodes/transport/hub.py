@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import secrets
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable
@@ -12,31 +13,34 @@ import msgspec
 from aiohttp import web
 
 from detnewton.formats.codec import encode_value
-from detnewton.nodes.transport import negotiation
-from detnewton.nodes.transport.channel import MAX_FRAME_BYTES, FrameError, Heartbeat, MessageChannel
+from detnewton.nodes.transport.answers import AnswerIntake, DeliveryPolicy
+from detnewton.nodes.transport.channel import MAX_FRAME_BYTES, FrameError, Heartbeat, MessageChannel, check_payload_size
+from detnewton.nodes.transport.deliveries import DeliveryTracker
+from detnewton.nodes.transport.download_times import DownloadTimes
 from detnewton.nodes.transport.frames import (
     AGE_PARAMETER,
+    CONNECTION_ID_HEADER,
+    CONTROL_PARAMETER,
+    GENERATION_PARAMETER,
     MAX_ID_SUM_BYTES,
     WORKER_COUNT_HEADER,
+    AnswerOffered,
     AssignmentCleared,
+    DownloadAdvancing,
     EpochStarted,
     PathMessage,
     PathProbe,
+    PathSlow,
     PathStalled,
     Preload,
-    ReferenceBlob,
-    ReferenceHeld,
-    ReferenceMissing,
+    PullProposed,
+    ReferenceOffered,
     ReplicaUrls,
     RequestCleared,
     Subscribe,
     Unsubscribe,
-    UploadPending,
-    UpstreamBusy,
     UpstreamMessage,
     UpstreamStalled,
-    VectorBlob,
-    VectorsMissing,
     WorkerJoined,
     WorkerLeft,
     WorkerLiveness,
@@ -44,9 +48,11 @@ from detnewton.nodes.transport.frames import (
     compute_upstream_limit,
     needs_reference,
 )
-from detnewton.nodes.transport.receive_budget import MAX_RECEIVING_BYTES, ReceiveBudget
+from detnewton.nodes.transport.negotiation import CONNECT_ROUTE, PROTOCOL_VERSION
+from detnewton.nodes.transport.puller import Puller
 from detnewton.nodes.transport.references import ReferenceCache
 from detnewton.nodes.transport.registry import ConnectedWorker, Connection, Registry
+from detnewton.nodes.transport.transfers import MAX_CHUNK_FRAME_BYTES, PayloadOffer, Transfers
 from detnewton.security.http import build_unauthorized_error, get_bearer_token
 from detnewton.security.tokens import MAX_NAME_LENGTH, Claims, PoolClaims, RelayClaims, TokenVerifier, WorkerClaims
 from detnewton.training.retrain.messages import (
@@ -57,18 +63,19 @@ from detnewton.training.retrain.messages import (
     RejectionReason,
     RoundRequest,
     Submission,
+    TransferStatus,
     WorkerIdentity,
     WorkerMessage,
     list_senders,
     reject_contribution,
 )
 from detnewton.training.scheduler.messages import Allocation
+from detnewton.transfer.payloads import Payload, PayloadId
 
 logger = logging.getLogger(__name__)
 
 _WARNING_INTERVAL_SECONDS = 5.0
-MAX_FALLBACK_TRANSFER_COUNT = 16
-"""Of reference blobs at one time. A site that leaves its relay only briefly then does not congest its link."""
+_MAX_GENERATION_DIGITS = 12
 
 
 class HubListener(Protocol):
@@ -84,7 +91,7 @@ class HubListener(Protocol):
         """Handle a message whose workers match the sender's credentials. Rejections go to the sender."""
 
 
-class RelayUpstream(Protocol):
+class RelayUpstream(DeliveryPolicy, Protocol):
     """What the hub of a relay needs from the relay's uplink."""
 
     def announce_worker(self, worker: str) -> None:
@@ -95,6 +102,9 @@ class RelayUpstream(Protocol):
 
     def send_path_message(self, message: PathMessage) -> bool:
         """Return False if no leader is being followed."""
+
+    def find_payload(self, payload_id: PayloadId) -> Payload | None:
+        """Return a vector or a reference that the relay has, or is pulling."""
 
 
 def _identify_worker(claims: Claims | None, join: WorkerJoined) -> WorkerIdentity | None:
@@ -114,8 +124,8 @@ class _Slot:
     assignment: bytes | None = None
     allocations: dict[str, bytes] = field(default_factory=dict)
     request: bytes | None = None
-    needs_reference: bool = False
-    vector_digests: frozenset[str] = frozenset()
+    vectors: dict[str, bytes] = field(default_factory=dict)
+    """By digest: those of the request. A relay's uplink holds them instead."""
 
 
 class Hub:
@@ -132,25 +142,28 @@ class Hub:
         self.refusal_counts: Counter[RejectionReason] = Counter()
         """Refusals by the hub itself: UNAUTHORIZED, OVERSIZED, MALFORMED and DUPLICATE_WORKER."""
         self.on_transfer: Callable[[list[str]], None] = lambda _workers: None
-        """Called repeatedly with the workers whose messages wait behind a transfer that advances."""
-        self._budget = ReceiveBudget(MAX_RECEIVING_BYTES)
+        """Called repeatedly with the workers that wait for a vector, a reference or a long message that advances."""
+        self.on_transfer_status: Callable[[TransferStatus], None] = lambda _status: None
+        """Called repeatedly while parts are in transit to this replica, and once more afterwards."""
         self._verifier = verifier
         self._listener = listener
         self._upstream = upstream
         self._heartbeat = heartbeat or Heartbeat()
         self._registry = Registry(listener.handle_connect, listener.handle_disconnect, self._record_conflict)
+        self._puller = Puller()
+        self._puller.on_check = self._report_long_messages
+        self.answers = AnswerIntake(self._puller, self._registry.get_site, self._dispatch_message)
+        self._deliveries = DeliveryTracker(self.answers, self._puller, lambda status: self.on_transfer_status(status))
+        self._download_times = DownloadTimes()
+        self._control_connections: dict[str, tuple[str, Transfers]] = {}
+        """By `CONNECTION_ID_HEADER`: the token and the transfers of each."""
         self._replica_urls: bytes | None = None
         self._preload: bytes | None = None
         self._slots: dict[str, _Slot] = defaultdict(_Slot)
         self._epoch: int | None = None
-        self._suspicion_factor = 1.0
         self._references = ReferenceCache()
-        self._vectors: dict[str, bytes] = {}
-        """By digest: the encoded `VectorBlob` messages of the requests."""
         self._unsynchronized_workers: set[str] = set()
         """On a relay: new subscribers, whose request is withheld until the leader has sent their allocation."""
-        self._fallback_transfers: set[Connection] = set()
-        self._deferred_transfers: dict[Connection, set[str]] = {}
         self._largest_dimension = self._id_sum_limit = 0
         self._next_warning_times: dict[RejectionReason, float] = {}
 
@@ -160,7 +173,7 @@ class Hub:
         async def close_on_shutdown(_application: web.Application) -> None:
             self.close_connections()
 
-        application.router.add_get(negotiation.CONNECT_ROUTE, self._handle_upgrade, allow_head=False)
+        application.router.add_get(CONNECT_ROUTE, self._handle_upgrade, allow_head=False)
         application.on_shutdown.append(close_on_shutdown)
 
     def close_connections(self) -> None:
@@ -208,23 +221,25 @@ class Hub:
     def set_assignment(self, assignment: Assignment | None, slot: str = "") -> None:
         """Replace the assignment of its slot, or clear `slot`. Its allocations and its request are cleared too."""
         slot = assignment.slot if assignment else slot
-        self._slots.pop(slot, None)
+        previous = self._slots.pop(slot, _Slot())
         if not self._slots:
             self._unsynchronized_workers.clear()
         self._references.set_requested_digest(None, slot)
-        self._update_vectors({})
         if assignment:
             self._slots[slot].assignment = data = encode_value(assignment)
             self._preload = None
         else:
             data = self._encode_remaining_slots()
+        if data != previous.assignment:  # A relay repeats its assignment after a change of path.
+            self.answers.set_round(slot, None)
         for connection in self._registry.get_subscribers():
             connection.channel.discard((RoundRequest, slot))
             for worker in connection.authorized_workers:
                 connection.channel.discard((Allocation, slot, worker))
             connection.channel.send(data, (Assignment, slot))
         if assignment is not None and assignment.epoch != self._epoch:
-            self._epoch, self._suspicion_factor = assignment.epoch, assignment.suspicion_factor
+            self._epoch = assignment.epoch
+            self._puller.receiver.suspicion_factor = assignment.suspicion_factor
             for connection in self._registry.connections:
                 self._send_epoch(connection)
         self._registry.forget_departed_workers()
@@ -245,37 +260,33 @@ class Hub:
             state.allocations.pop(worker, None)
 
     def set_request(self, request: RoundRequest | None, reference_blob: bytes | None = None, slot: str = "") -> None:
-        """Replace the request of its slot, or clear that of `slot`. `reference_blob` goes only to clients that lack it.
+        """Replace the request of its slot, or clear that of `slot`. Clients pull the vectors and blob they lack.
 
         The blob of a starting round may instead be given later, to `set_reference`.
         """
-        digest = request.reference_digest if request else None
-        state = self._slots[slot := request.slot if request else slot]
-        self._references.set_requested_digest(digest, slot)
-        state.vector_digests = frozenset(request.vectors if request else ())
-        self._update_vectors(request.vectors if request else {})
+        slot = request.slot if request else slot
+        state = self._slots[slot]
+        self._references.set_requested_digest(request.reference_digest if request else None, slot)
+        self.answers.set_round(slot, request.tag if request else None)
         if request is None:
-            state.request = None
+            state.request, state.vectors = None, {}
             self._broadcast_message(encode_value(RequestCleared(slot)), (RoundRequest, slot))
             return
-        is_needed = needs_reference(request)
-        if digest is not None and digest not in self._references:
-            if reference_blob is not None:
-                self._store_reference(digest, reference_blob)
-            elif is_needed:
-                raise ValueError(f"reference_blob is required for reference_digest {digest}")
-        state.request, state.needs_reference = encode_value(request.strip_vectors()), is_needed
+        if self._upstream is None:
+            request = self._store_payloads(state, request, reference_blob)
+        state.request = encode_value(request)
         if request.id_task:
             self._id_sum_limit = MAX_ID_SUM_BYTES
         self._largest_dimension = max(self._largest_dimension, request.dimension)
         for connection in self._registry.get_subscribers():
+            connection.channel.cancel_long_message((RoundRequest, slot))
             self._send_requests(connection, [slot])
 
     def set_reference(self, digest: str, blob: bytes) -> None:
-        """Deliver a blob to the clients that lack it, and to those that connect while there is no assignment."""
-        self._store_reference(digest, blob)
+        """Offer a blob to the clients, and to those that connect while there is no assignment."""
+        self._references.add_blob(digest, blob)
         for connection in self._registry.get_subscribers():
-            self._send_reference(connection, digest)
+            self._offer_reference(connection, digest, may_push=False)
 
     def clear_references(self) -> None:
         """Call it when a term ends, so that a follower distributes no outdated blobs."""
@@ -283,10 +294,12 @@ class Hub:
 
     def send_acknowledgement(self, acknowledgement: Acknowledgement) -> None:
         """Deliver `acknowledgement` to the worker that it names, over the path of that worker's latest submission."""
+        self.answers.record_reply(acknowledgement)
         self._registry.send_reply(acknowledgement)
 
     def send_rejection(self, rejection: Rejection) -> None:
         """Deliver a rejection that was not returned by `handle_message`, like an acknowledgement."""
+        self.answers.record_reply(rejection)
         self._registry.send_reply(rejection)
 
     def send_listing_request(self, request: ListingRequest) -> None:
@@ -297,18 +310,14 @@ class Hub:
         for connection in self._registry.connections:
             connection.channel.send(encode_value(UpstreamStalled()), UpstreamStalled)
 
-    def announce_pending_upload(self, worker: str) -> None:
-        for connection in self._registry.get_connections(worker):
-            if connection.channel.protocol_version >= negotiation.TRANSFER_CONTROL_VERSION:
-                connection.channel.send(encode_value(UploadPending()), UploadPending)
-
-    def announce_upstream_transfer(self, is_slow: bool) -> None:
-        """Notify the workers that use this relay as a standby and, if `is_slow`, its subscribers too."""
-        data = encode_value(UpstreamBusy(is_slow))
+    def announce_slow_upstream(self) -> None:
         for connection in self._registry.connections:
-            is_supported = connection.channel.protocol_version >= negotiation.TRANSFER_CONTROL_VERSION
-            if is_supported and (is_slow or not connection.is_subscribed):
-                connection.channel.send(data, (UpstreamBusy, is_slow))
+            connection.channel.send(encode_value(PathSlow()), PathSlow)
+
+    def announce_delayed_chunks(self) -> None:
+        """On a relay: tell the workers that wait for chunks that the relay's own pull advances."""
+        for connection in self._registry.connections:
+            connection.channel.transfers.announce_delayed_chunks()
 
     def repeat_probes(self) -> None:
         """On a relay: a probe or its echo is lost at any change of the upstream path."""
@@ -352,7 +361,7 @@ class Hub:
             connection.channel.send(self._preload, Preload)
         if not any(state.assignment for state in self._slots.values()):
             for digest in self._references:
-                self._send_reference(connection, digest)
+                self._offer_reference(connection, digest, may_push=False)
 
     def _encode_remaining_slots(self) -> bytes:
         return encode_value(AssignmentCleared([slot for slot, state in self._slots.items() if state.assignment]))
@@ -364,55 +373,39 @@ class Hub:
 
     def _send_requests(self, connection: Connection, slots: Iterable[str]) -> None:
         for slot in () if connection.client in self._unsynchronized_workers else slots:
-            state, digest = self._slots[slot], self._references.requested_digests.get(slot)
-            if state.request is None:
-                continue
-            if state.needs_reference:
-                self._send_reference(connection, digest)
-                if digest not in connection.reference_digests:
-                    continue
-            connection.channel.send(state.request, (RoundRequest, slot))
-            self._send_reference(connection, digest)
+            if data := self._slots[slot].request:
+                connection.channel.send(data, (RoundRequest, slot))
 
-    def _update_vectors(self, vectors: dict[str, bytes]) -> None:
-        """Add `vectors`, and drop those that no request names."""
-        for digest in set(self._vectors).difference(*(state.vector_digests for state in self._slots.values())):
-            del self._vectors[digest]
-            for connection in self._registry.connections:
-                connection.channel.discard((VectorBlob, digest))
-        for digest in vectors.keys() - self._vectors.keys():
-            self._vectors[digest] = encode_value(VectorBlob(digest, vectors[digest]))
+    def _store_payloads(self, state: _Slot, request: RoundRequest, reference_blob: bytes | None) -> RoundRequest:
+        """Return `request` with the sizes of its vectors and its reference, and without their bytes."""
+        digest = request.reference_digest
+        if digest is not None and digest not in self._references:
+            if reference_blob is not None:
+                self._references.add_blob(digest, reference_blob)
+                # A reference that first appears within a retrain has just been computed, so no client can have it.
+                for connection in self._registry.get_subscribers() if state.request else ():
+                    self._offer_reference(connection, digest, may_push=True)
+            elif needs_reference(request):
+                raise ValueError(f"reference_blob is required for reference_digest {digest}")
+        state.vectors = request.vectors
+        sizes = {name: len(blob) for name, blob in request.vectors.items()}
+        if digest is not None and digest in self._references:
+            sizes[digest] = len(self._references[digest])
+        return msgspec.structs.replace(request.strip_vectors(), payload_sizes=sizes)
 
-    def _store_reference(self, digest: str, blob: bytes) -> None:
-        if evicted_digest := self._references.add_blob(digest, encode_value(ReferenceBlob(blob))):
-            for connection in self._registry.connections:
-                connection.channel.discard((ReferenceBlob, evicted_digest))
-                connection.reference_digests.discard(evicted_digest)
+    def _offer_reference(self, connection: Connection, digest: str, *, may_push: bool) -> None:
+        payload = Payload.from_blob(digest, self._references[digest])
+        offer = connection.channel.transfers.push_payload(payload) if may_push else PayloadOffer(payload.id)
+        connection.channel.send(encode_value(ReferenceOffered(offer)), (ReferenceOffered, offer))
 
-    def _send_reference(self, connection: Connection, digest: str | None) -> None:
-        if digest is None or digest not in self._references or digest in connection.reference_digests:
-            return
-        if connection.is_fallback and connection not in self._fallback_transfers:
-            if len(self._fallback_transfers) >= MAX_FALLBACK_TRANSFER_COUNT:
-                self._deferred_transfers.setdefault(connection, set()).add(digest)
-                return
-            self._fallback_transfers.add(connection)
-        connection.reference_digests.add(digest)
-        connection.channel.send(self._references[digest], (ReferenceBlob, digest))
-
-    def _end_fallback_transfer(self, ended: Connection) -> None:
-        self._fallback_transfers.discard(ended)
-        while self._deferred_transfers and len(self._fallback_transfers) < MAX_FALLBACK_TRANSFER_COUNT:
-            connection = next(iter(self._deferred_transfers))
-            digests = self._deferred_transfers.pop(connection)
-            if connection.is_subscribed and connection in self._registry.connections:
-                self._send_requests(connection, [slot for slot, state in self._slots.items() if state.needs_reference])
-                for digest in digests:
-                    self._send_reference(connection, digest)
+    def _find_payload(self, payload_id: PayloadId) -> Payload | None:
+        for blobs in (self._references, *(state.vectors for state in self._slots.values())):
+            if payload_id.digest in blobs:
+                return Payload.from_blob(payload_id.digest, blobs[payload_id.digest])
+        return self._upstream.find_payload(payload_id) if self._upstream else None
 
     def _handle_stall(self, connection: Connection) -> None:
         """The client cannot detect the loss of a message that it never received, so it is told over a standby path."""
-        self._end_fallback_transfer(connection)
         if not connection.is_subscribed:
             return
         if connection.is_relay:
@@ -423,9 +416,23 @@ class Hub:
             if self._upstream and all(route.channel.is_stalled for route in routes):
                 self._upstream.send_path_message(PathStalled(worker))
 
-    def _handle_transfer(self, connection: Connection) -> None:
+    def _handle_download(self, connection: Connection, message: DownloadAdvancing) -> None:
+        """A slow download does not excuse its worker's lateness."""
+        site, now = self._registry.get_site(connection), time.monotonic()
+        factor, request_times = self._puller.receiver.suspicion_factor, connection.channel.transfers.request_times
+        if any(self._download_times.is_slow(key, site, (now - start) / factor) for key, start in request_times.items()):
+            connection.channel.send(encode_value(PathSlow()), PathSlow)
+        elif message.is_blocking:
+            self._report_blocked_workers(connection)
+
+    def _report_long_messages(self) -> None:
+        for connection in self._registry.connections:
+            if connection.channel.is_receiving_message:
+                self._report_blocked_workers(connection)
+
+    def _report_blocked_workers(self, connection: Connection) -> None:
         if self._upstream:
-            self._report_liveness(connection.client)
+            self._upstream.report_liveness(WorkerLiveness(connection.client, is_silent=False, is_blocked=True))
         elif not connection.is_relay:
             self.on_transfer([connection.client])
         else:
@@ -454,40 +461,58 @@ class Hub:
         self._record_unauthorized(f"the token sent from {request.remote} is missing, invalid, revoked or not its own")
         return build_unauthorized_error()
 
-    async def _refuse_release(self, request: web.Request, offered_versions: range) -> web.StreamResponse:
-        """Send the cause in a rejection, since release 0.1.0 logs that but not the body of a failed handshake."""
+    async def _refuse_release(self, request: web.Request, version: int) -> web.StreamResponse:
+        """Send the cause in a rejection, since clients log that but not the body of a failed handshake."""
         if (claims := self._verifier.verify_token(get_bearer_token(request))) is None:
             raise self._refuse_token(request)
         detail = (
-            f"{claims.name!r} runs another release: it uses protocol {negotiation.describe_versions(offered_versions)}"
-            f", and this node uses {negotiation.describe_versions(negotiation.get_supported_versions())}; "
-            "upgrade the older node"
+            f"{claims.name!r} runs another release: it uses protocol version {version}, and this node uses version "
+            f"{PROTOCOL_VERSION}; all nodes must run the same release"
         )
         self._record_refusal(RejectionReason.MALFORMED, detail)
-        fields = msgspec.to_builtins(Rejection(reason=RejectionReason.MALFORMED, worker="", detail=detail))
-        del fields["slot"]
         websocket = web.WebSocketResponse(compress=False, max_msg_size=MAX_FRAME_BYTES, timeout=1.0)
         with contextlib.suppress(ConnectionError):
             await websocket.prepare(request)
-            await websocket.send_bytes(encode_value({**fields, "shard": ""}))
+            await websocket.send_bytes(
+                encode_value(Rejection(reason=RejectionReason.MALFORMED, worker="", detail=detail))
+            )
             await websocket.close()
         return websocket
 
+    async def _serve_data_connection(self, request: web.Request) -> web.StreamResponse:
+        """It needs the id of an open control connection, and the same token."""
+        generation = request.query.get(GENERATION_PARAMETER, "")
+        token, transfers = self._control_connections.get(request.query[CONTROL_PARAMETER], ("", None))
+        if transfers is None or not (generation.isdecimal() and len(generation) <= _MAX_GENERATION_DIGITS):
+            raise web.HTTPGone()
+        if not secrets.compare_digest(token.encode(), get_bearer_token(request).encode(errors="replace")):
+            raise self._refuse_token(request)
+        websocket = web.WebSocketResponse(autoping=False, compress=False, max_msg_size=MAX_CHUNK_FRAME_BYTES)
+        try:
+            await websocket.prepare(request)
+        except ConnectionError:
+            return web.Response()
+        if request.transport is not None:
+            await transfers.serve_connection(websocket, request.transport, int(generation))
+        return websocket
+
     async def _handle_upgrade(self, request: web.Request) -> web.StreamResponse:
-        offered_versions = negotiation.parse_offered_versions(request.match_info["version"], request.query)
-        if (version := negotiation.select_version(offered_versions)) is None:
-            return await self._refuse_release(request, offered_versions)
+        if (version := int(request.match_info["version"])) != PROTOCOL_VERSION:
+            return await self._refuse_release(request, version)
+        if CONTROL_PARAMETER in request.query:
+            return await self._serve_data_connection(request)
         worker, site, process_id = (request.query.get(key, "") for key in ("worker", "site", "process"))
         age = request.query.get(AGE_PARAMETER, "")
-        age_seconds = float(age) / 1000 if age.isdecimal() else None
-        join = WorkerJoined(get_bearer_token(request), worker, site, process_id, age_seconds=age_seconds)
+        join = WorkerJoined(
+            get_bearer_token(request), worker, site, process_id, float(age) / 1000 if age.isdecimal() else 0.0
+        )
         claims = self._verifier.verify_token(join.token)
         identity = _identify_worker(claims, join)
         is_relay = isinstance(claims, RelayClaims) and not worker and self._upstream is None
         if claims is None or not (identity or is_relay):
             raise self._refuse_token(request)
         websocket = web.WebSocketResponse(autoping=False, compress=False, max_msg_size=MAX_FRAME_BYTES)
-        websocket.headers[negotiation.VERSION_HEADER] = str(version)
+        websocket.headers[CONNECTION_ID_HEADER] = connection_id = secrets.token_hex(16)
         websocket.headers[WORKER_COUNT_HEADER] = str(self._registry.count_workers())
         try:
             await websocket.prepare(request)
@@ -496,19 +521,18 @@ class Hub:
         if request.transport is None:
             return websocket
         connection = Connection(
-            MessageChannel(websocket, request.transport, UpstreamMessage, self._heartbeat, self._budget),
+            MessageChannel(websocket, request.transport, UpstreamMessage, self._heartbeat, self._puller),
             client=identity.name if identity else claims.name,
             is_relay=is_relay,
-            is_fallback=identity is not None and "standby" in request.query,
             is_subscribed="standby" not in request.query,
-            reference_digests=set(request.query.get("references", "").split()),
         )
-        connection.channel.protocol_version = version
         connection.channel.on_stall = lambda: self._handle_stall(connection)
         connection.channel.on_liveness = lambda: self._report_liveness(connection.client)
-        connection.channel.on_transfer = lambda: self._handle_transfer(connection)
-        connection.channel.get_peer_site = lambda: self._registry.get_site(connection)
-        connection.channel.get_suspicion_factor = lambda: self._suspicion_factor
+        connection.channel.on_download = lambda payload_id, seconds: self._download_times.add_download(
+            payload_id, self._registry.get_site(connection), seconds
+        )
+        connection.channel.transfers.find_payload = self._find_payload
+        self._control_connections[connection_id] = join.token, connection.channel.transfers
         try:
             self._registry.add_connection(connection)
             if identity is not None and not self._registry.add_worker(connection, identity, join):
@@ -523,7 +547,7 @@ class Hub:
         finally:
             connection.channel.abort()
             self._registry.remove_connection(connection)
-            self._end_fallback_transfer(connection)
+            del self._control_connections[connection_id]
         return websocket
 
     async def _serve_connection(self, connection: Connection) -> None:
@@ -533,29 +557,28 @@ class Hub:
         if self._replica_urls is not None:
             connection.channel.send(self._replica_urls, ReplicaUrls)
 
-        def get_size_limit() -> int:
-            worker_count = len(connection.authorized_workers)
-            return compute_upstream_limit(self._largest_dimension, worker_count) + self._id_sum_limit
-
-        while (messages := await connection.channel.receive(get_size_limit)) is not None:
+        def dispatch_messages(messages: list[UpstreamMessage]) -> None:
             for message in messages:
                 self._dispatch_message(connection, message)
+
+        await connection.channel.receive_messages(dispatch_messages, lambda: self._compute_size_limit(connection))
+
+    def _compute_size_limit(self, connection: Connection) -> int:
+        worker_count = len(connection.authorized_workers)
+        return compute_upstream_limit(self._largest_dimension, worker_count) + self._id_sum_limit
 
     def _dispatch_message(self, connection: Connection, message: UpstreamMessage) -> None:
         if isinstance(message, WorkerMessage):
             for rejection in self._check_identities(connection, message) or self._listener.handle_message(message):
+                self.answers.record_reply(rejection)
                 connection.send_reply(rejection)
-        elif isinstance(message, ReferenceHeld):
-            if len(connection.reference_digests) < 2 * self._references.capacity:
-                connection.reference_digests.add(message.digest)
-            self._end_fallback_transfer(connection)
-        elif isinstance(message, ReferenceMissing):
-            connection.reference_digests.discard(message.digest)
-            digests = self._references.requested_digests
-            self._send_requests(connection, [slot for slot in self._slots if digests.get(slot) == message.digest])
-        elif isinstance(message, VectorsMissing):
-            for digest in self._vectors.keys() & message.digests:
-                connection.channel.send(self._vectors[digest], (VectorBlob, digest), keeps_position=True)
+            if isinstance(message, Submission) and not connection.authorized_workers.issuperset(list_senders(message)):
+                for key in message.list_part_keys():
+                    self.answers.release_part(message.tag, key)
+        elif isinstance(message, AnswerOffered):
+            self._handle_offer(connection, message)
+        elif isinstance(message, DownloadAdvancing):
+            self._handle_download(connection, message)
         elif isinstance(message, Subscribe | Unsubscribe):
             self._change_subscription(connection, message)
         elif isinstance(message, PathProbe):
@@ -570,19 +593,37 @@ class Hub:
         elif isinstance(message, WorkerLiveness):
             if connection in self._registry.get_connections(message.worker):
                 connection.record_liveness(message)
-                if not message.is_silent:
+                if message.is_blocked:
                     self.on_transfer([message.worker])
+        elif isinstance(message, TransferStatus):
+            self._deliveries.handle_relay_status(connection, message)
+        elif isinstance(message, PullProposed):
+            if message.key[0] in connection.authorized_workers:
+                self._deliveries.handle_proposal(connection, message)
         elif isinstance(message, PathStalled):
             self._registry.announce_worker_stall(message.worker, connection)
         else:
             self._admit_relayed_worker(connection, message)
+
+    def _handle_offer(self, connection: Connection, message: AnswerOffered) -> None:
+        check_payload_size(message.offer.id, self._compute_size_limit(connection))
+        if not connection.is_relay and len(message.parts) != 1:
+            raise FrameError(RejectionReason.MALFORMED, f"expected 1 part from a worker, got {len(message.parts)}")
+        workers = connection.authorized_workers
+        if unauthorized_count := sum(part.worker not in workers for part in message.parts):
+            self._record_unauthorized(f"{connection.client!r} named another worker", unauthorized_count)
+            connection.channel.transfers.decline_offer(message.offer)
+            for part in message.parts:
+                reason = RejectionReason.OVERLAPPING_SUM if part.worker in workers else RejectionReason.UNAUTHORIZED
+                connection.send_reply(part.build_rejection(message.tag, reason))
+        else:
+            self.answers.add_offer(connection, message, self._upstream or self._deliveries)
 
     def _change_subscription(self, connection: Connection, message: Subscribe | Unsubscribe) -> None:
         connection.is_subscribed = isinstance(message, Subscribe)
         if self._upstream and connection in self._registry.get_connections(connection.client):
             self._upstream.announce_worker(connection.client)
         if isinstance(message, Subscribe):
-            connection.reference_digests = set(message.reference_digests)
             connection.channel.send(self._encode_remaining_slots(), AssignmentCleared)
             self._send_state(connection)
 

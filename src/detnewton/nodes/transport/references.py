@@ -30,12 +30,8 @@ class ReferenceCache(OrderedDict[str, bytes]):
         if digest in self:
             self.move_to_end(digest)
 
-    def add_blob(self, digest: str, blob: bytes) -> str | None:
-        """Return the digest that was evicted, if any."""
+    def add_blob(self, digest: str, blob: bytes) -> None:
         self[digest] = blob
         self.move_to_end(digest)
-        if len(self) <= self.capacity:
-            return None
-        evicted_digest = next(key for key in self if key not in self.requested_digests.values())
-        del self[evicted_digest]
-        return evicted_digest
+        if len(self) > self.capacity:
+            del self[next(key for key in self if key not in self.requested_digests.values())]

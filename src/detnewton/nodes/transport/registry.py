@@ -31,8 +31,6 @@ class ConnectedWorker(msgspec.Struct, frozen=True):
     identity: WorkerIdentity
     relay: str | None
     """The relay's name, or None for a direct connection."""
-    has_old_release: bool = False
-    """The worker or that relay runs release 0.5.0, which omits `WorkerJoined.age_seconds`."""
 
 
 @dataclass(eq=False)
@@ -41,12 +39,8 @@ class Connection:
     client: str
     """The worker's or the relay's name."""
     is_relay: bool
-    is_fallback: bool
-    """A worker opened it as a standby connection."""
     is_subscribed: bool
     """False on a standby connection, which carries no broadcasts."""
-    reference_digests: set[str]
-    """The blobs that the client is known to hold."""
     authorized_workers: set[str] = field(default_factory=set)
     """Workers whose tokens were presented here. One that left stays, since its contribution may follow in a batch."""
     silent_workers: set[str] = field(default_factory=set)
@@ -83,8 +77,8 @@ class Connection:
 @dataclass
 class _Process:
     join: WorkerJoined = field(repr=False)
-    start_time: float | None
-    """By this hub's monotonic clock. None without `WorkerJoined.age_seconds`."""
+    start_time: float
+    """By this hub's monotonic clock."""
     routes: dict[Connection, ConnectedWorker] = field(default_factory=dict)
     standby_relays: set[Connection] = field(default_factory=set)
     """The routes through relays at which the worker is not subscribed."""
@@ -96,10 +90,9 @@ class _Process:
 
         They do not if they contradict that closeness, because one of them is then wrong.
         """
-        if self.start_time is not None and other.start_time is not None:
-            difference, wall_difference = self.start_time - other.start_time, self.wall_time - other.wall_time
-            if max(abs(difference), abs(wall_difference) / 2) > _START_TIME_TOLERANCE_SECONDS:
-                return difference > 0
+        difference, wall_difference = self.start_time - other.start_time, self.wall_time - other.wall_time
+        if max(abs(difference), abs(wall_difference) / 2) > _START_TIME_TOLERANCE_SECONDS:
+            return difference > 0
         return self.join.process_id > other.join.process_id
 
     @property
@@ -112,10 +105,7 @@ class _Process:
         return [route for route in self.routes if route.is_subscribed and route not in self.standby_relays]
 
     def get_worker(self) -> ConnectedWorker:
-        """Return it as on the newest route. A relay of release 0.5.0 counts on any, which may become the last."""
-        worker = self.routes[self.get_newest_route()]
-        has_old_route = any(item.has_old_release for item in self.routes.values())
-        return msgspec.structs.replace(worker, has_old_release=True) if has_old_route else worker
+        return self.routes[self.get_newest_route()]
 
     def get_newest_route(self) -> Connection:
         """Prefer a subscribed one."""
@@ -164,7 +154,7 @@ class Registry:
 
     def get_join_message(self, worker: str) -> WorkerJoined:
         process = self._processes[worker]
-        age_seconds = None if process.start_time is None else time.monotonic() - process.start_time
+        age_seconds = time.monotonic() - process.start_time
         is_standby = not process.get_subscribed_routes()
         return msgspec.structs.replace(process.join, is_standby=is_standby, age_seconds=age_seconds)
 
@@ -229,7 +219,7 @@ class Registry:
         """Return False if the worker was refused, because a process that started later holds its name."""
         name = identity.name
         holder = self._processes.get(name)
-        joining = _Process(join, None if join.age_seconds is None else time.monotonic() - join.age_seconds)
+        joining = _Process(join, time.monotonic() - join.age_seconds)
         if holder is not None and holder.join.process_id != join.process_id:
             self._on_conflict(name)
             if holder.is_later_than(joining):
@@ -237,11 +227,10 @@ class Registry:
                 return False
             self.evict_process(WorkerReplaced(name, holder.join.process_id))
         is_first = name not in self._processes
-        worker = ConnectedWorker(identity, connection.client if connection.is_relay else None, join.age_seconds is None)
+        worker = ConnectedWorker(identity, connection.client if connection.is_relay else None)
         connection.authorized_workers.add(name)
         process = self._processes.setdefault(name, joining)
-        start_times = (item.start_time for item in (process, joining) if item.start_time is not None)
-        process.start_time = min(start_times, default=None)  # A delayed message overstates it.
+        process.start_time = min(process.start_time, joining.start_time)  # A delayed message overstates it.
         process.routes[connection] = worker
         (process.standby_relays.add if join.is_standby else process.standby_relays.discard)(connection)
         if is_first:

@@ -8,51 +8,53 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Callable, Hashable
+from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 from msgspec.structs import replace
 
 from detnewton.concurrency.notification import ChangeNotifier
-from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.codec import encode_value
 from detnewton.nodes.transport.channel import MessageChannel
+from detnewton.nodes.transport.downloads import Downloads
 from detnewton.nodes.transport.frames import (
     AssignmentCleared,
+    DownloadAdvancing,
     DownstreamMessage,
     EpochStarted,
     PathMessage,
     PathProbe,
+    PathSlow,
     PathStalled,
     Preload,
-    ReferenceBlob,
-    ReferenceHeld,
-    ReferenceMissing,
+    PullGranted,
+    ReferenceOffered,
     ReplicaUrls,
     RequestCleared,
     Subscribe,
     Unsubscribe,
-    UploadPending,
-    UpstreamBusy,
     UpstreamStalled,
-    VectorBlob,
-    VectorsMissing,
     WorkerReplaced,
     needs_reference,
 )
-from detnewton.nodes.transport.references import ReferenceCache
+from detnewton.nodes.transport.outbox import Outbox
+from detnewton.nodes.transport.puller import CHECK_SECONDS, Puller
+from detnewton.nodes.transport.transfers import PayloadOffer
 from detnewton.training.retrain.messages import (
+    PATH_REASONS,
     Acknowledgement,
     Assignment,
     ListingRequest,
     Rejection,
     RejectionReason,
     RoundRequest,
-    RoundTag,
     Submission,
     WorkerMessage,
 )
 from detnewton.training.scheduler.messages import Allocation
+from detnewton.transfer.payloads import PayloadId
+from detnewton.transfer.receiver import Peer
 
 logger = logging.getLogger(__name__)
 
@@ -62,18 +64,8 @@ down within this time, whereas a cluster that was rebuilt with lower epochs must
 FALLBACK_RANK = 2
 """Of a worker's direct links, if its site has relays."""
 _PROBE_INTERVAL_SECONDS = 1.0
-_UPLOAD_PENDING_SECONDS = 2.0
-"""For which one `UploadPending` or `UpstreamBusy` is valid."""
 _SLOW_LINK_SECONDS = 300.0
-"""For which a link counts as slow after a slow transfer. Relays that share a slow link are tried once in this time."""
-
-
-class _UploadKey(NamedTuple):
-    """A submission's key in the send queue."""
-
-    tag: RoundTag
-    parts: tuple[tuple[str, int], ...]
-    """By worker and part number."""
+"""For which a link counts as slow after a slow or stalled transfer."""
 
 
 @dataclass(eq=False)
@@ -82,8 +74,6 @@ class SlotState:
 
     assignment: Assignment
     request: RoundRequest | None = None
-    fetched_request: RoundRequest | None = None
-    """The last one whose missing vectors were asked for."""
     delivered_request: RoundRequest | None = None
     allocations: dict[str, Allocation] = field(default_factory=dict)
 
@@ -100,31 +90,19 @@ class Link:
     is_awaiting_state: bool = False
     """It was subscribed, and the hub has not answered yet."""
     is_suspected: bool = False
-    awaited_tags: frozenset[RoundTag] = frozenset()
-    """The rounds that were open when it echoed a probe during a direct transfer. It is restored after their end."""
     epoch: int | None = None
     """Of the hub's latest assignment, also on a standby link."""
     replica_generation: int = 0
     slots: dict[str, SlotState] = field(default_factory=dict)
-    upload_pending_time: float = -math.inf
-    upstream_busy_time: float = -math.inf
     slow_time: float = -math.inf
-    """When a transfer last had a low rate, on this connection or upstream of its relay."""
+    """When a transfer was last slow or stalled, on this connection or upstream of its relay."""
 
     @property
     def is_slow(self) -> bool:
         return time.monotonic() < self.slow_time + _SLOW_LINK_SECONDS
 
-    @property
-    def has_active_transfer(self) -> bool:
-        """Whether a transfer advances, on this connection or upstream of its relay."""
-        return self.channel.has_active_transfer or time.monotonic() < self.upload_pending_time + _UPLOAD_PENDING_SECONDS
-
     def get_assignments(self) -> dict[str, Assignment]:
         return {slot: state.assignment for slot, state in self.slots.items()}
-
-    def get_round_tags(self) -> frozenset[RoundTag]:
-        return frozenset(state.request.tag for state in self.slots.values() if state.request)
 
 
 class UplinkListener(Protocol):
@@ -140,7 +118,10 @@ class UplinkListener(Protocol):
     def handle_allocation(self, allocation: Allocation) -> None: ...
 
     def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None, slot: str) -> None:
-        """`reference_blob` is None in the starting round, even if `request` names one."""
+        """`reference_blob` is None in the starting round, even if `request` names one.
+
+        A relay gets `request` at once, without the reference and the vectors. A worker gets it when it has those.
+        """
 
     def handle_preload(self, preload: Preload) -> None: ...
 
@@ -172,19 +153,8 @@ def _is_other_relay(link: Link, other: Link) -> bool:
     return link.group == other.group and link.url != other.url and {link.rank, other.rank} == {0, 1}
 
 
-def _must_stay_active(active: Link, recovered: Link) -> bool:
-    """A change of path would start an active transfer again, which only pays if it leaves a slow relay."""
-    if _is_other_relay(active, recovered) and _is_preferred(recovered, active) and active.is_slow != recovered.is_slow:
-        return recovered.is_slow and not active.is_suspected
-    return active.has_active_transfer
-
-
-def _cancel_uploads(links: list[Link], retrain_id: str, kept_tag: RoundTag | None = None) -> None:
-    def is_abandoned(key: Hashable) -> bool:
-        return isinstance(key, _UploadKey) and key.tag.retrain_id == retrain_id and key.tag != kept_tag
-
-    for link in links:
-        link.channel.cancel_chunked_messages(is_abandoned)
+def _is_slower_relay(link: Link, active: Link) -> bool:
+    return _is_other_relay(link, active) and link.is_slow and not (active.is_slow or active.is_suspected)
 
 
 def _discard_older_state(state: SlotState, previous: SlotState) -> None:
@@ -210,6 +180,9 @@ class Uplink:
         on_path_message: Callable[[PathMessage], None] = lambda _message: None,
         on_listing_request: Callable[[ListingRequest], None] = lambda _request: None,
         on_replica_urls: Callable[[ReplicaUrls], None] = lambda _message: None,
+        on_pull_granted: Callable[[PullGranted], None] = lambda _message: None,
+        on_slow_path: Callable[[], None] = lambda: None,
+        on_download_progress: Callable[[], None] = lambda: None,
         accepts_vectors: Callable[[int], bool] = lambda _byte_count: True,
     ) -> None:
         """A relay passes the messages of the `on_` callbacks on to its workers.
@@ -218,7 +191,9 @@ class Uplink:
         """
         self._accepts_vectors = accepts_vectors
         self._on_listing_request = on_listing_request
-        self._on_reference = on_reference
+        self._on_pull_granted = on_pull_granted
+        self._on_slow_path = on_slow_path
+        self._on_download_progress = on_download_progress
         self._on_replacement = on_replacement
         self._on_replica_urls = on_replica_urls
         self.replica_urls: list[str] = []
@@ -226,41 +201,44 @@ class Uplink:
         self.links: list[Link] = []
         self.active_link: Link | None = None
         self.link_changes = ChangeNotifier()
-        self.references = ReferenceCache()
+        self.puller = Puller()
+        self.puller.on_check = self._report_downloads
+        self.downloads = Downloads(self.puller, on_reference, self._handle_download_end, self._handle_download_stall)
+        self.references = self.downloads.references
+        self.outbox = Outbox(lambda: self.active_link.channel if self.active_link else None, lambda: self.is_relay)
         self.worker_name = ""
         """Set by the dialer. Empty on a relay."""
         self._on_path_message = on_path_message
         self._probe_timer: asyncio.TimerHandle | None = None
         self._listener = listener
-        self._suspicion_factor = 1.0
         self._slots: dict[str, SlotState] = {}
         """Those whose assignments the listener has."""
-        self._vectors: dict[str, bytes] = {}
         self._vector_digests: dict[str, set[str]] = {}
         """By slot: those of its last request. They outlast a failover."""
         self._minimum_epoch = 0
         self._stale_epoch_timeout_seconds = stale_epoch_timeout_seconds
         self._epoch_timer: asyncio.TimerHandle | None = None
 
+    @property
+    def is_relay(self) -> bool:
+        return not self.worker_name
+
     def send_message(self, message: WorkerMessage, is_repeat: bool = False) -> None:
         """Queue `message` for the hub being followed or, if `is_repeat`, for another path to the same leader, if any.
 
-        Each path preserves the order. Without a hub the message is dropped: the next assignment asks again.
-        A repeat is also dropped during an active transfer, which explains the missing reply and needs the bandwidth.
+        Each path preserves the order, except that a long submission is only offered, and pulled later.
+        Without a hub the message is dropped: the next assignment asks again.
         """
         link = self.active_link
         if is_repeat:
-            if any(other.has_active_transfer for other in self.links):
-                return
             others = [other for other in self.links if other is not link and self._reaches_leader(other)]
             link = min((other for other in others if not other.is_suspected), key=_get_rank, default=link)
         if link is None:
             return
-        key = None
         if isinstance(message, Submission):
-            key = _UploadKey(message.tag, tuple((item.worker, item.part_number) for item in message.contributions))
-        if key is None or key != link.channel.writing_key:
-            link.channel.send(encode_value(message), key, keeps_position=True)
+            self.outbox.send_submission(message, link.channel)
+        else:
+            link.channel.send(encode_value(message))
 
     def get_urls(self) -> set[str]:
         """Return the URLs of the connected hubs."""
@@ -269,14 +247,13 @@ class Uplink:
     def add_link(self, link: Link) -> None:
         self.links.append(link)
         link.channel.on_stall = lambda: self.suspect_links([link])
-        link.channel.on_slow_transfer = lambda: self._handle_slow_transfer(link)
-        link.channel.get_suspicion_factor = lambda: self._suspicion_factor
         self._listener.handle_link_opened(link)
         # A working path is left only for one that has answered a probe.
         self.suspect_links([link] if self.active_link and _is_preferred(link, self.active_link) else [])
 
     def remove_link(self, link: Link) -> None:
         self.links.remove(link)
+        self.downloads.cancel_pulls(link.channel.transfers)
         self._update_subscriptions()
         self._listener.handle_link_closed()
 
@@ -284,8 +261,11 @@ class Uplink:
         for message in messages:
             match message:
                 case Acknowledgement():
+                    self._settle_part(message)
                     self._listener.handle_acknowledgement(message)
                 case Rejection() if self._reaches_leader(link):
+                    if self.is_relay or message.reason not in PATH_REASONS:
+                        self._settle_part(message)
                     self._listener.handle_rejection(message)
                 case Rejection():
                     level = logging.WARNING if message.reason is RejectionReason.MALFORMED else logging.INFO
@@ -300,18 +280,14 @@ class Uplink:
                     self._handle_path_message(link, message)
                 case UpstreamStalled():
                     self.suspect_links([link])
-                case UploadPending():
-                    link.upload_pending_time = time.monotonic()
-                case UpstreamBusy():
-                    link.upstream_busy_time = time.monotonic()
-                    if message.is_slow:
-                        self._handle_slow_transfer(link)
+                case PathSlow():
+                    self._handle_slow_path(link)
+                case PullGranted():
+                    self._on_pull_granted(message)
                 case WorkerReplaced():
                     self._on_replacement(link, message)
-                case ReferenceBlob():
-                    self._store_reference(link, message.blob)
-                case VectorBlob():
-                    self._vectors[message.digest] = message.blob
+                case ReferenceOffered():
+                    self.downloads.fetch_reference(message.offer, link.channel.transfers)
                 case _ if not link.is_subscribed:
                     pass  # The hub sent it before it received `Unsubscribe`.
                 case Assignment():
@@ -319,7 +295,7 @@ class Uplink:
                         link.slots = {}
                     link.slots[message.slot] = SlotState(message)
                     link.epoch, link.is_awaiting_state = message.epoch, False
-                    self._suspicion_factor = message.suspicion_factor
+                    self.puller.receiver.suspicion_factor = message.suspicion_factor
                     if link.is_suspected and (self.active_link is None or message.epoch > self._minimum_epoch):
                         self._restore_link(link)
                 case AssignmentCleared():
@@ -333,8 +309,13 @@ class Uplink:
                     self._select_link()  # An assignment that precedes the hint must not cancel it.
                     self._listener.handle_preload(message)
         self._select_link()
-        self._restore_relays_between_rounds()
         self._deliver_requests(link)
+
+    def _settle_part(self, reply: Acknowledgement | Rejection) -> None:
+        if reply.tag is not None and reply.part_number is not None:
+            self.outbox.settle_part(reply.tag, (reply.worker, reply.part_number))
+            if any(link.rank == FALLBACK_RANK and not link.is_subscribed for link in self.links):
+                self.link_changes.notify_waiters()  # The dialer keeps a direct link open until its upload has ended.
 
     def _store_replica_urls(self, link: Link, message: ReplicaUrls) -> None:
         """Only open links count, because the generations of a restored deployment start again."""
@@ -358,50 +339,58 @@ class Uplink:
             if link.epoch is not None and link.epoch >= self._minimum_epoch:
                 self.suspect_links([other for other in self.links if _is_preferred(other, link)])
         # A relay that follows no leader echoes probes itself, so its assignment is compared too.
-        elif link.is_suspected and not (
-            active and _is_preferred(link, active) and link.get_assignments() != active.get_assignments()
-        ):
-            if not (active and active is not link and _must_stay_active(active, link)):
-                self._restore_link(link)
-            elif active.rank == FALLBACK_RANK and _is_preferred(link, active):
-                link.awaited_tags = link.awaited_tags or active.get_round_tags()
-
-    def _restore_relays_between_rounds(self) -> None:
-        """Direct transfers can keep a slow link busy for a whole retrain, so that no probe finds it idle.
-
-        Call this before the delivery of a request, which would fetch its vectors directly. The round of every slot
-        must have ended, so that the short rounds of one retrain cannot restart another one's upload indefinitely.
-        """
-        for link in self.links:
-            if (
-                link.awaited_tags
-                and (active := self.active_link)
-                and active.rank == FALLBACK_RANK
-                and link.awaited_tags.isdisjoint(active.get_round_tags())
-                and link.get_assignments() == active.get_assignments()
-            ):
+        elif link.is_suspected:
+            is_behind = active and _is_preferred(link, active) and link.get_assignments() != active.get_assignments()
+            if not (is_behind or (active and _is_slower_relay(link, active))):
                 self._restore_link(link)
 
-    def _handle_slow_transfer(self, link: Link) -> None:
-        """Change to the standby relay, unless it is slow or in a transfer too, as on a link that both share."""
-        now = link.slow_time = time.monotonic()
+    def _handle_slow_path(self, link: Link) -> None:
+        """Change to the standby relay, unless that is slow too."""
+        link.slow_time = time.monotonic()
+        self._on_slow_path()
         if link is self.active_link and any(
-            _is_other_relay(link, other)
-            and _is_preferred(link, other)
-            and self._reaches_leader(other)
-            and not (other.is_suspected or other.is_slow or now < other.upstream_busy_time + _UPLOAD_PENDING_SECONDS)
+            _is_preferred(link, other) and self._reaches_leader(other) and _is_slower_relay(link, other)
             for other in self.links
         ):
             self.suspect_links([link])
 
+    def _handle_download_stall(self, peer: Peer) -> None:
+        for link in [link for link in self.links if link.channel.transfers is peer]:
+            link.slow_time = time.monotonic()
+            self.suspect_links([link])
+
+    def _handle_download_end(self, is_complete: bool) -> None:
+        if not is_complete:  # The hub has a newer request on the way, or has sent other bytes.
+            asyncio.get_running_loop().call_later(CHECK_SECONDS, self._fetch_again)
+        elif self.active_link:
+            self._deliver_requests(self.active_link)
+
+    def _fetch_again(self) -> None:
+        for slot, state in self.active_link.slots.items() if self.active_link else ():
+            if self.active_link and state.request:
+                self._fetch_payloads(self.active_link, slot, state.request)
+
+    def _report_downloads(self) -> None:
+        for link in self.links:
+            states = [
+                state for state in link.slots.values() if self.is_relay or state.request is not state.delivered_request
+            ]
+            digests = {digest for state in states if state.request for digest in state.request.payload_sizes or ()}
+            is_fetching = link is self.active_link and self.downloads.is_advancing(digests)
+            is_blocking = link.channel.is_receiving_message or (is_fetching and not self.is_relay)
+            if is_blocking or is_fetching:
+                link.channel.send(encode_value(DownloadAdvancing(is_blocking)), DownloadAdvancing)
+            if is_fetching:
+                self._on_download_progress()
+
     def suspect_links(self, links: list[Link]) -> None:
         for link in links:
-            link.is_suspected, link.awaited_tags = True, frozenset()
+            link.is_suspected = True
         self._schedule_probes()
         self._update_subscriptions()
 
     def _restore_link(self, link: Link) -> None:
-        link.is_suspected, link.awaited_tags = False, frozenset()
+        link.is_suspected = False
         self._update_subscriptions()
 
     def _schedule_probes(self) -> None:
@@ -421,7 +410,7 @@ class Uplink:
             if is_needed != link.is_subscribed:
                 logger.info("%s the standby connection to %s", "using" if is_needed else "releasing", link.url)
                 link.is_subscribed = link.is_awaiting_state = is_needed
-                link.channel.send(encode_value(Subscribe(list(self.references)) if is_needed else Unsubscribe()))
+                link.channel.send(encode_value(Subscribe() if is_needed else Unsubscribe()))
                 link.slots = {}
         self._select_link()
         self.link_changes.notify_waiters()
@@ -432,16 +421,6 @@ class Uplink:
         state.allocations[allocation.worker] = allocation
         if link is self.active_link:
             self._listener.handle_allocation(allocation)
-
-    def _store_reference(self, source: Link, blob: bytes) -> None:
-        digest = compute_digest(blob)
-        evicted_digest = self.references.add_blob(digest, blob)
-        for link in self.links:
-            if link.is_subscribed and evicted_digest:
-                link.channel.send(encode_value(ReferenceMissing(evicted_digest)))
-            if link.is_subscribed or link is source:
-                link.channel.send(encode_value(ReferenceHeld(digest)))
-        self._on_reference(digest, blob)
 
     def _select_link(self) -> None:
         """Follow the highest epoch. A suspected link is followed only until another has an assignment."""
@@ -465,7 +444,7 @@ class Uplink:
             self._epoch_timer = loop.call_later(self._stale_epoch_timeout_seconds, self._reset_minimum_epoch)
         for slot in previous_slots.keys() - slots.keys():
             self.references.set_requested_digest(None, slot)
-            _cancel_uploads(self.links, previous_slots[slot].assignment.retrain_id)
+            self.outbox.set_round(previous_slots[slot].assignment.retrain_id, None)
             self._listener.handle_assignment(None, slot)
         for slot, state in self._slots.items():
             if state is (old_state := previous_slots.get(slot)):
@@ -473,15 +452,19 @@ class Uplink:
             if old_state and previous and link is not previous and state.assignment == old_state.assignment:
                 _discard_older_state(state, old_state)
             state.delivered_request = None
-            _cancel_uploads([other for other in self.links if other is not link], state.assignment.retrain_id)
+            if old_state and state.assignment != old_state.assignment:
+                self.outbox.set_round(old_state.assignment.retrain_id, None)
             self._listener.handle_assignment(state.assignment, slot)
             for allocation in state.allocations.values():
                 self._listener.handle_allocation(allocation)
         if link is not None:
+            if self.is_relay:  # Its first long sum then waits for no handshake.
+                link.channel.transfers.require_connections(0)
             self._deliver_requests(link)
 
     def _reset_minimum_epoch(self) -> None:
-        self._minimum_epoch, self._vectors = 0, {}
+        self._minimum_epoch = 0
+        self.downloads.retain_vectors(set())
         self._select_link()
 
     def _deliver_requests(self, link: Link) -> None:
@@ -491,25 +474,35 @@ class Uplink:
 
     def _deliver_request(self, link: Link, slot: str, state: SlotState) -> None:
         request = state.request
-        digest = request.reference_digest if request and needs_reference(request) else None
         self.references.set_requested_digest(request.reference_digest if request else None, slot)
-        if digest is not None and digest not in self.references:
-            link.channel.send(encode_value(ReferenceMissing(digest)), (ReferenceMissing, slot))
-            state.request = state.delivered_request = None  # The hub repeats the request after the blob.
-            return
-        needs_vectors = request is not None and self._accepts_vectors(request.vector_byte_count or 0)
-        vector_digests = set(request.vectors if request and needs_vectors else ())
-        if request:
-            self._vector_digests[slot] = vector_digests
-            digests = {digest for name in link.slots for digest in self._vector_digests.get(name, ())}
-            self._vectors = {digest: self._vectors[digest] for digest in digests & self._vectors.keys()}
-            _cancel_uploads(self.links, request.tag.retrain_id, request.tag)
-        if missing_digests := sorted(vector_digests - self._vectors.keys()):
-            if state.fetched_request is not request:
-                state.fetched_request = request
-                link.channel.send(encode_value(VectorsMissing(missing_digests)), (VectorsMissing, slot))
-            return
-        state.delivered_request = request
-        if request and vector_digests:
-            request = replace(request, vectors={digest: self._vectors[digest] for digest in request.vectors})
-        self._listener.handle_request(request, self.references[digest] if digest else None, slot)
+        reference_blob = None
+        if request is not None:
+            self.outbox.set_round(request.tag.retrain_id, request.tag)
+            self._fetch_payloads(link, slot, request)
+        if request is not None and not self.is_relay:
+            if (
+                needs_reference(request)
+                and (reference_blob := self.references.get(request.reference_digest or "")) is None
+            ):
+                return
+            vectors = {
+                digest: self.downloads.get_vector(digest)
+                for digest in request.vectors
+                if digest in self._vector_digests[slot]
+            }
+            if None in vectors.values():
+                return
+            request = replace(request, vectors=vectors) if vectors else request
+        state.delivered_request = state.request
+        self._listener.handle_request(request, reference_blob, slot)
+
+    def _fetch_payloads(self, link: Link, slot: str, request: RoundRequest) -> None:
+        """Pull from `link` what `request` names and this node lacks, and drop the vectors that no request names."""
+        is_accepted = self._accepts_vectors(request.vector_byte_count or 0)
+        self._vector_digests[slot] = set(request.vectors if is_accepted else ())
+        self.downloads.retain_vectors({digest for name in link.slots for digest in self._vector_digests.get(name, ())})
+        for digest, byte_count in (request.payload_sizes or {}).items():
+            if digest in self._vector_digests[slot]:
+                self.downloads.fetch_vector(PayloadId(digest, byte_count), link.channel.transfers)
+            elif digest == request.reference_digest:
+                self.downloads.fetch_reference(PayloadOffer(PayloadId(digest, byte_count)), link.channel.transfers)

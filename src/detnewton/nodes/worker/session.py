@@ -7,10 +7,10 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from detnewton.formats.codec import encode_value
 from detnewton.formats.splits import Split
 from detnewton.nodes.worker.engine import AllocatedSplit, Engine, PartResult, SplitProgress
 from detnewton.training.retrain.messages import (
+    PATH_REASONS,
     Acknowledgement,
     Assignment,
     Part,
@@ -37,10 +37,6 @@ _IDLE_REPORT_FACTOR = 3
 _STALL_FACTOR = 20
 _REPEAT_FACTOR, _MAX_REPEAT_FACTOR = 3, 10
 """All are multiples of the report interval."""
-_MIN_BYTES_PER_SECOND = 200_000
-"""A part is repeated only after it could have been delivered at this rate, so that repeats cause no congestion."""
-_PATH_REASONS = (RejectionReason.NOT_LEADER, RejectionReason.UNAUTHORIZED, RejectionReason.OVERLAPPING_SUM)
-"""Another path may accept a part that is rejected for one of these."""
 _SEQUENCE_NUMBERS = itertools.count(1)
 
 Attempt = tuple[int, int]
@@ -73,6 +69,10 @@ class _SentPart:
     timeout: float
     repeat_time: float
     """Infinite once the leader has replied."""
+
+    def stop_repeating(self) -> None:
+        self.repeat_time = math.inf
+        self.submission = replace(self.submission, hessian=None, id_sums=None)
 
 
 class Session:
@@ -175,7 +175,7 @@ class Session:
 
     def handle_acknowledgement(self, reply: Acknowledgement | Rejection) -> None:
         if part := self._find_part(reply):
-            part.repeat_time = math.inf
+            part.stop_repeating()
             for index, summary in part.submission.parts[0].summaries.items():
                 self._memory.content_hashes[self._keys[index]] = summary.content_hash
 
@@ -192,8 +192,8 @@ class Session:
             self.handle_acknowledgement(rejection)
         elif part and reason in (RejectionReason.NOT_ANNOUNCED, RejectionReason.STALE_ALLOCATION):
             del self._sent[part.submission.contributions[0].part_number]
-        elif part and reason not in _PATH_REASONS:
-            part.repeat_time = math.inf
+        elif part and reason not in PATH_REASONS:
+            part.stop_repeating()
 
     def finish_part(self, number: int, result: PartResult | None, now: float) -> None:
         """Without a result, the part's splits are evaluated anew."""
@@ -225,11 +225,7 @@ class Session:
             hessian=result.hessian,
             id_sums=result.id_sums,
         )
-        byte_count = sum(array.nbytes for array in (*contribution.get_arrays(), result.hessian) if array is not None)
-        byte_count += len(encode_value(part.profiles)) if part.profiles else 0
-        byte_count += result.id_sums.count_bytes() if result.id_sums else 0
-        timeout = _REPEAT_FACTOR * self.assignment.report_seconds + byte_count / _MIN_BYTES_PER_SECOND
-        timeout += self._request.transfer_seconds
+        timeout = _REPEAT_FACTOR * self.assignment.report_seconds
         self._sent[number] = _SentPart(submission, {a for a in attempts if a[0] in splits}, timeout, now + timeout)
         self._stalled -= self._sent[number].attempts
         self._report_time = now

@@ -5,14 +5,14 @@ from collections.abc import Callable
 import numpy as np
 
 from detnewton.formats.codec import decode_value
-from detnewton.id_optimizer.sums import IdSums, add_id_sums
+from detnewton.id_optimizer.sums import IdSumAccumulator, IdSums
 from detnewton.id_optimizer.task import IdTask
 from detnewton.optimizer.responses import Response, get_part_key
 from detnewton.optimizer.task import Contribution, ContributionLayout, RoundTask, count_hessian_values, is_bounded
-from detnewton.training.retrain.messages import Part, RejectionReason, RoundRequest, RoundTag, Submission
+from detnewton.training.retrain.messages import AnnouncedPart, Part, RejectionReason, RoundRequest, RoundTag, Submission
 
-_MAX_PENDING_ID_BYTES = 512 << 20
-"""Beyond this size, the id sums of the counted parts are added up, and a further speculative part counts at once."""
+_MAX_SPECULATIVE_ID_BYTES = 512 << 20
+"""Beyond this size of the speculative parts that wait for their primaries, a further one counts at once."""
 
 Claim = tuple[str, float]
 """By the leader's own account: the site of a part's worker, and the training weight of its splits."""
@@ -47,8 +47,9 @@ class Collector:
         self._stepping_workers: set[str] = set()
         self._speculative_tasks: list[tuple[Response, Submission]] = []
         self._id_task = decode_value(request.id_task, IdTask) if request.id_task else None
-        self._id_sums: dict[tuple[str, int], IdSums] = {}
-        self._pending_id_bytes = self._speculative_id_bytes = 0
+        self._id_sums = IdSumAccumulator(thread_count)
+        self._id_total: IdSums | None = None
+        self._speculative_id_bytes = 0
         self._hessian_sums: dict[str, np.ndarray] = {}
 
     def add_submission(
@@ -82,14 +83,17 @@ class Collector:
         self._speculative_tasks.clear()
         return sorted(responses, key=get_part_key), dict(sorted(self._hessian_sums.items()))
 
-    def add_up_id_sums(self, *, is_partial: bool = False) -> IdSums | None:
+    def add_up_id_sums(self) -> IdSums | None:
         """Return the total of the counted parts, which `select_parts` completes. None for a dense model."""
-        if not self._id_sums:
-            return None
-        parts = [self._id_sums[key] for key in sorted(self._id_sums)]
-        total = add_id_sums(parts, self.thread_count, is_partial=is_partial)
-        self._id_sums, self._pending_id_bytes = {min(self._id_sums): total}, 0
-        return total
+        assert self.is_closed, "the request is still open"
+        self._id_total = self._id_total or self._id_sums.take_total()
+        return self._id_total
+
+    def check_announcement(self, part: AnnouncedPart) -> RejectionReason | None:
+        """Return a reason for which `add_submission` would reject `part`, whose splits are allocated to its worker."""
+        if part.is_speculative and self.is_covered[part.splits].any():
+            return RejectionReason.DUPLICATE_SHARD
+        return RejectionReason.STALE_ALLOCATION if self._is_in_primary_part[part.splits].any() else None
 
     def _store_responses(self, responses: list[Response], parts: list[Part], submission: Submission) -> None:
         self.is_covered[indices := np.concatenate([part.indices for part in parts])] = True
@@ -99,7 +103,7 @@ class Collector:
         self.byte_count += 0 if submission.hessian is None else submission.hessian.nbytes
         id_bytes = submission.id_sums.count_bytes() if submission.id_sums else 0
         self.byte_count += id_bytes
-        if parts[0].is_speculative and self._speculative_id_bytes < _MAX_PENDING_ID_BYTES:
+        if parts[0].is_speculative and self._speculative_id_bytes < _MAX_SPECULATIVE_ID_BYTES:
             self._speculative_id_bytes += id_bytes
             self._speculative_tasks.append((responses[0], submission))
             return
@@ -111,10 +115,7 @@ class Collector:
     def _add_sums(self, first_response: Response, submission: Submission) -> None:
         site, hessian = first_response.site, submission.hessian
         if submission.id_sums:
-            self._id_sums[get_part_key(first_response)] = submission.id_sums
-            self._pending_id_bytes += submission.id_sums.count_bytes()
-            if self._pending_id_bytes > _MAX_PENDING_ID_BYTES:
-                self.add_up_id_sums(is_partial=True)
+            self._id_sums.add_part(get_part_key(first_response), submission.id_sums)
         if hessian is not None:
             if site not in self._hessian_sums:
                 self._hessian_sums[site] = np.zeros(len(hessian))

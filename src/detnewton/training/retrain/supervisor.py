@@ -16,8 +16,16 @@ from detnewton.training.retrain.availability import SplitStatus, classify_splits
 from detnewton.training.retrain.collector import Claim, Collector
 from detnewton.training.retrain.coverage import Coverage
 from detnewton.training.retrain.exclusion import ExclusionPolicy
-from detnewton.training.retrain.messages import Part, RejectionReason, Submission
+from detnewton.training.retrain.messages import (
+    AnnouncedPart,
+    Part,
+    Rejection,
+    RejectionReason,
+    Submission,
+    TransferStatus,
+)
 from detnewton.training.scheduler.scheduler import Scheduler
+from detnewton.training.scheduler.transit import ComputedPart
 
 _MEASUREMENT_RETRY_SECONDS = 5.0
 _MAX_MEASUREMENT_COUNT = 256
@@ -76,7 +84,7 @@ class Supervisor:
         self.collector, self.quorum_time, self._activity_time = collector, math.inf, now
         self._is_settled = self.table.build_mask(settled_splits)
         self.set_included(is_included, now)
-        self.scheduler.clock.allow_transfer(collector.request.transfer_seconds)
+        self.scheduler.has_long_parts = bool(collector.request.id_task)
         self.scheduler.start_request(now)
 
     def set_included(self, is_included: np.ndarray, now: float) -> None:
@@ -100,6 +108,31 @@ class Supervisor:
             elif reason in (RejectionReason.NON_FINITE, RejectionReason.MALFORMED):
                 worker.error = f"worker {worker.name!r} sent a contribution that was rejected as {reason}"
         return reasons
+
+    def add_transfer_status(self, status: TransferStatus, now: float) -> list[Rejection]:
+        """Return the rejections of the parts in transit that could not be admitted, which spares their transfers."""
+        collector, scheduler = self.collector, self.scheduler
+        if collector is None or collector.is_closed or status.tag != collector.request.tag:
+            return []
+        parts = {part.key: part for part in status.announced}
+        for key, item in scheduler.transit.moving_parts.items():
+            if item.is_speculative:  # Another part may have covered its splits since.
+                parts[key] = AnnouncedPart(*key, item.indices.tolist(), True)
+        rejections = []
+        for key, part in parts.items():
+            if key in collector.tags or (worker := scheduler.workers.get(part.worker)) is None:
+                continue
+            indices = np.array(part.splits, np.intp)
+            is_allocated = scheduler.is_allocated(worker, indices, part.is_speculative)
+            if reason := collector.check_announcement(part) if is_allocated else RejectionReason.STALE_ALLOCATION:
+                rejections.append(part.build_rejection(status.tag, reason))
+                scheduler.transit.announced_parts.pop(key, None)
+                if reason is RejectionReason.STALE_ALLOCATION:
+                    scheduler.repeat_allocation(worker)
+            else:
+                scheduler.transit.announced_parts[key] = ComputedPart(worker, indices, part.is_speculative)
+        scheduler.set_parts_in_transit((key for key in status.in_transit if key not in collector.tags), now)
+        return rejections
 
     def assess_request(self, now: float) -> Assessment:
         """Raise `InvalidDataError` if invalid splits end the retrain."""

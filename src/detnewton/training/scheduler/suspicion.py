@@ -21,15 +21,11 @@ _STALL_FACTOR = 5
 
 class RequestClock:
     def __init__(self, report_seconds: float, suspicion_factor: float, now: float) -> None:
-        self._base_seconds = _SILENT_REPORT_COUNT * report_seconds, suspicion_factor * SPECULATION_DELAY_SECONDS
-        self.allow_transfer(0.0)
+        self.timeout = _SILENT_REPORT_COUNT * report_seconds
+        self.speculation_delay = suspicion_factor * SPECULATION_DELAY_SECONDS
         self._silently_late_workers: set[Worker] = set()
         """They were silent when their lateness was last judged, which then says nothing about their speed."""
         self.start_request(now)
-
-    def allow_transfer(self, seconds: float) -> None:
-        """Extend the timeouts by the time for which long vectors may hold up a request, a report or a part."""
-        self.timeout, self.speculation_delay = (base + seconds for base in self._base_seconds)
 
     def start_request(self, now: float) -> None:
         self.start_time = now
@@ -51,6 +47,7 @@ class RequestClock:
             self._resume_time = now  # The leader itself was paused or busy, and has messages to read.
         self._check_time = now
         median_times = self._find_median_times(workers)
+        median_start_times = self._find_median_start_times(workers)
         self._find_lagging_workers(workers)
         median_load = median_low([w.load / w.thread_count for w in workers if w.primaries] or [1.0])
         long_timeout = _STALL_FACTOR * self.timeout
@@ -72,9 +69,12 @@ class RequestClock:
             worker.is_stalled = now > max(progress_time, worker.transfer_time) + long_timeout
             (self._silently_late_workers.add if worker.is_silent else self._silently_late_workers.discard)(worker)
             if worker.has_open_primaries and not worker.is_superseded:
+                # A worker that got the request's vectors later than its peers has that much longer.
+                lag_seconds = max(worker.unblocked_time - median_start_times.get(worker.site, self.start_time), 0.0)
                 # A site of one worker, or of slow ones, is compared with the others.
-                fallback_time = max(self.median_time, response_time) + self.median_time - self.start_time
-                median_time = min(median_times.get(worker.site, math.inf), fallback_time)
+                fallback_time = max(self.median_time, response_time, worker.unblocked_time)
+                fallback_time += self.median_time - self.start_time
+                median_time = min(median_times.get(worker.site, math.inf) + lag_seconds, fallback_time)
                 self._validate_lateness(worker, median_time, worker.load / worker.thread_count / median_load, now)
 
     def _find_lagging_workers(self, workers: Collection[Worker]) -> None:
@@ -85,6 +85,14 @@ class RequestClock:
             limit = median_low(byte_counts.values()) / _LAG_FACTOR
             for worker, byte_count in byte_counts.items() if limit else ():
                 worker.is_lagging = byte_count < limit
+
+    def _find_median_start_times(self, workers: Collection[Worker]) -> dict[str, float]:
+        """Return, by site, when the median worker could begin to compute. Empty if none has waited for a transfer."""
+        times = defaultdict(list)
+        if any(worker.unblocked_time > self.start_time for worker in workers):
+            for worker in (worker for worker in workers if worker.primaries):
+                times[worker.site].append(max(worker.unblocked_time, self.start_time))
+        return {site: median_low(items) for site, items in times.items()}
 
     def _find_median_times(self, workers: Collection[Worker]) -> dict[str, float]:
         times = defaultdict(list)
