@@ -15,8 +15,10 @@ from benchmarks.light_workers import (
     scale_evaluation,
 )
 from detnewton.nodes.relay.service import Relay
+from detnewton.nodes.transport.answers import AnswerIntake
 from detnewton.nodes.transport.dialer import Dialer
 from detnewton.nodes.transport.frames import WorkerJoined
+from detnewton.nodes.transport.puller import Puller
 from detnewton.nodes.transport.registry import ConnectedWorker
 from detnewton.nodes.transport.runtime import defer_full_collections, run_until_signal
 from detnewton.security.credentials import load_relay_credentials, load_worker_credentials
@@ -144,6 +146,7 @@ class ScriptedHub:
 
     def __init__(self, workers, join_messages):
         self._workers, self.get_join_message = workers, join_messages.get
+        self.answers = AnswerIntake(Puller(), lambda _connection: "", lambda _connection, _submission: None)
 
     def set_assignment(self, assignment, slot):
         for worker in self._workers.values():
@@ -165,10 +168,10 @@ class ScriptedHub:
         """The relay would disconnect those that this returns while it has no leader."""
         return []
 
-    def ignore_message(self, _message):
+    def ignore_message(self, *_arguments):
         pass
 
-    send_acknowledgement = send_rejection = set_preload = ignore_message
+    send_acknowledgement = send_rejection = set_preload = repeat_probes = ignore_message
 
 
 def run_site(config, workload, site_index, rows):
@@ -180,10 +183,11 @@ def run_site(config, workload, site_index, rows):
         for index in range(site_index, workload.worker_count, workload.site_count):
             name = f"{site}:worker-{index}"
             workers[name] = ScriptedWorker(name, workload, rows, relay.handle_message)
-            join_messages[name] = WorkerJoined(token, name, site, "0")
+            join_messages[name] = WorkerJoined(token, name, site, "0", age_seconds=0.0)
             relay.handle_connect(ConnectedWorker(WorkerIdentity(name, site), None))
         async with create_peer_session(credentials, urls) as session, asyncio.TaskGroup() as tasks:
             tasks.create_task(relay.run())
+            tasks.create_task(relay.repeat_notices())
             tasks.create_task(Dialer(session, relay.uplink, None).connect_replicas(urls))
             while True:
                 await asyncio.sleep(TICK_SECONDS)

@@ -50,7 +50,7 @@ def run_worker(node, core, config_path, event_path):
     from detnewton.nodes.worker.service import WorkerService
 
     handle_request, send_message = WorkerService.handle_request, Uplink.send_message
-    write_message, event_file = MessageChannel._write_message, event_path.open("a", buffering=1)
+    write_message, event_file = MessageChannel._write_frame, event_path.open("a", buffering=1)
 
     def record_event(kind, value):
         event_file.write(json.dumps([kind, time.time(), time.process_time(), value]) + "\n")
@@ -67,13 +67,13 @@ def run_worker(node, core, config_path, event_path):
         if isinstance(message, Submission) and not is_repeat:
             record_event("answer", message.tag.round_number)
 
-    async def record_write(channel, key, data):
+    async def record_write(channel, data):
         start_time = time.time()
-        await write_message(channel, key, data)
+        await write_message(channel, data)
         record_event("send", time.time() - start_time)
 
     WorkerService.handle_request, Uplink.send_message = record_request, record_message
-    MessageChannel._write_message = record_write
+    MessageChannel._write_frame = record_write
     node.run(load_config(config_path))
 
 

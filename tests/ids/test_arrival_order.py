@@ -9,13 +9,12 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.formats.codec import decode_value, encode_value
-from detnewton.id_optimizer.sums import SumRemainders, add_id_sums
+from detnewton.id_optimizer.sums import IdSumAccumulator, SumRemainders, add_id_sums
 from detnewton.id_optimizer.task import build_id_task
 from detnewton.id_optimizer.update import apply_id_round
 from detnewton.id_optimizer.worker_step import IdWorkerStep
-from detnewton.nodes.relay.aggregation import WorkerAnswer, combine_answers
+from detnewton.nodes.relay.aggregation import AnswerGroup, WorkerAnswer, combine_answers
 from detnewton.optimizer.responses import RoundInputs
-from detnewton.training.retrain import collector as collector_module
 from detnewton.training.retrain.collector import Collector
 from detnewton.training.retrain.messages import Part, Submission
 from testing.id_problems import build_parts, create_problem_state, generate_problem
@@ -43,7 +42,10 @@ def collect_answers(state, answers, seed):
     collector, generator = Collector(request, None, WORKER_COUNT), np.random.default_rng(seed)
     bounds = np.sort(generator.choice(np.arange(1, WORKER_COUNT), RELAY_COUNT - 1, replace=False))
     for group in np.split(generator.permutation(WORKER_COUNT), bounds):
-        message = encode_value(combine_answers(request.tag, [answers[index] for index in group]))
+        accumulator = IdSumAccumulator()
+        for index in group:
+            accumulator.add_part(answers[index].key, answers[index].id_sums)
+        message = encode_value(combine_answers(request.tag, AnswerGroup([answers[i] for i in group], accumulator)))
         assert not any(collector.add_submission(decode_value(message, Submission), lambda *_: ("site", 1.0)))
     responses, _ = collector.select_parts()
     return RoundInputs(responses, {}, [], {}, ROW_COUNT, float(ROW_COUNT)), collector.add_up_id_sums()
@@ -76,7 +78,7 @@ def rounds():
 @pytest.fixture(params=[False, True], ids=["one addition", "an addition for each arrival"])
 def pending_byte_limit(request, monkeypatch):
     if request.param:
-        monkeypatch.setattr(collector_module, "_MAX_PENDING_ID_BYTES", 0)
+        monkeypatch.setattr("detnewton.id_optimizer.sums._MAX_PENDING_BYTES", 0)
 
 
 @pytest.mark.usefixtures("pending_byte_limit")

@@ -1,6 +1,7 @@
 """What `Drivers` passes on to a retrain: no overtaken inventory or fingerprints, and the progress of transfers."""
 
 import itertools
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -9,7 +10,8 @@ import pytest
 from detnewton.formats.settings import DataSettings, TimingSettings
 from detnewton.nodes.coordinator.retrains.drivers import Drivers
 from detnewton.nodes.worker.session import Session, SessionMemory
-from detnewton.training.retrain.messages import Assignment, WorkerIdentity
+from detnewton.training.retrain.members import Members
+from detnewton.training.retrain.messages import Assignment, RoundTag, TransferStatus, WorkerIdentity
 from detnewton.training.scheduler.messages import FileInventory, FingerprintReport, Inventory, SnapshotFingerprints
 from detnewton.training.scheduler.workers import Worker
 from tests.network_faults.harness import build_inventory
@@ -20,6 +22,7 @@ ASSIGNMENT = Assignment(retrain_id="retrain", epoch=1, snapshots=["hour"], data_
 @pytest.fixture
 def leader():
     hub, members = Mock(), Mock(workers={"w": Worker("w", "site", None, is_silent=True)})
+    members.record_blocked_workers = partial(Members.record_blocked_workers, members)
     drivers = Drivers(hub, TimingSettings(), Mock())
     with drivers.open_driver("default") as driver:
         driver.machine, driver.add_event = SimpleNamespace(assignment=ASSIGNMENT), lambda event: event(members, 1.0)
@@ -61,3 +64,9 @@ def test_message_of_a_new_process_or_an_earlier_release_is_delivered(leader):
 def test_transfer_ends_a_silence(leader):
     leader.hub.on_transfer(["w", "unknown"])
     assert not leader.members.workers["w"].is_silent
+
+
+def test_transfer_status_reaches_only_its_retrain(leader):
+    for retrain_id in ("other", "retrain"):
+        leader.hub.on_transfer_status(status := TransferStatus(RoundTag(retrain_id, 1, 1, ""), [], []))
+    leader.members.handle_transfer_status.assert_called_once_with(status, 1.0)

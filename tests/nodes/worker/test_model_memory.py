@@ -150,7 +150,7 @@ def test_request_of_an_id_round_states_the_size_of_its_vectors():
     optimizer = Mock(task=None, **{"estimate_answer_bytes.return_value": 0, "state.feature_names": []})
     parent = Mock(**{"plan_round.return_value": (optimizer, request)})
     parent.checkpoint = Checkpoint(retrain_id="", snapshots=[], feature_names=[], optimizer=None)
-    current = Round(parent, "", np.ones(1, bool), 1, 0, False, 0.0, set(), 1, False)
+    current = Round(parent, "", np.ones(1, bool), 1, 0, False, 1, False)
     assert current.collector.request.vector_byte_count == 12
     assert b"vector_byte_count" not in encode_value(current.recorded_request)
 

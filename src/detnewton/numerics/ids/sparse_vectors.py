@@ -60,6 +60,11 @@ def add_sparse_sums(parts: Sequence[Sequence[SparseSum]], *, keeps_remainder: bo
     total, error = np.zeros(parts[0][0].length), math.fsum(part[-1].error for part in parts)
     for term in chain.from_iterable(parts):
         term.add_to_array(total)
+    return round_sparse_total(total, error, keeps_remainder=keeps_remainder)
+
+
+def round_sparse_total(total: np.ndarray, error: float, *, keeps_remainder: bool) -> list[SparseSum]:
+    """Return the float64 `total` as `add_sparse_sums` does. It overwrites `total`."""
     terms = [SparseSum.from_array(total, error)]
     if keeps_remainder:
         total -= total.astype(np.float32)

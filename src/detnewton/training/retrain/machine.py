@@ -179,7 +179,6 @@ class RetrainMachine:
         self._resumed: tuple[SplitTable, str] | None = None
         self._round: Round | None = None
         """None between rounds."""
-        self._sent_digests: set[str] = set()
         self._assessment: Assessment | None = None
         self._closed: ClosedRound | None = None
         """Set from the close of a round until its commit is confirmed."""
@@ -554,13 +553,10 @@ class RetrainMachine:
             epoch,
             reopen_count,
             is_renewal,
-            float(supervisor.table.byte_counts.sum()),
-            self._sent_digests,
             self._start.thread_count,
             holds_rows=may_hold_rows and is_pilot_possible(self._parent.checkpoint, self.members.workers),
         )
         self.members.pilot, self.members.needs_pilot = None, False
-        self._sent_digests = set(self._round.recorded_request.vectors)
         supervisor.open_request(self._round.collector, is_included, [], now)
         self._assessment, self._check_time, request = None, -math.inf, self._round.collector.request
         self._send_allocations()
@@ -589,6 +585,8 @@ class RetrainMachine:
         supervisor.assess_request(now)
         is_timed_out = now >= self.members.reporter.round_start_time + _RENEWAL_SECONDS
         busy_workers = [worker for worker in self.members.workers.values() if worker.has_work and worker.is_connected]
+        if supervisor.scheduler.transit.moving_parts and not is_timed_out:
+            return
         if supervisor.quorum_time < math.inf:
             if is_timed_out or not any(worker.is_responsive and not worker.is_slow for worker in busy_workers):
                 self._close_round(supervisor, self._round, now)

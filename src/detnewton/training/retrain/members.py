@@ -14,6 +14,7 @@ from detnewton.training.retrain.messages import (
     RejectionReason,
     RoundTag,
     Submission,
+    TransferStatus,
     WorkerIdentity,
     list_senders,
     reject_contribution,
@@ -92,6 +93,18 @@ class Members:
                     self._reject_message(Rejection(reason=RejectionReason.NOT_ANNOUNCED, worker=worker.name))
             elif reason := self._handle_inventory(worker, message, now):
                 self._reject_message(Rejection(reason=reason, worker=worker.name))
+
+    def handle_transfer_status(self, status: TransferStatus, now: float) -> None:
+        if self.supervisor is not None and self.pilot is None:
+            for rejection in self.supervisor.add_transfer_status(status, now):
+                self._reject_message(rejection)
+            if self.supervisor.scheduler.transit.moving_parts:
+                self.reporter.advance_time = now
+
+    def record_blocked_workers(self, names: list[str], now: float) -> None:
+        """These workers wait for a vector, a reference or a long message whose transfer advances."""
+        for worker in filter(None, map(self.workers.get, names)):
+            worker.record_transfer(now)
 
     def take_replies(self) -> list[Acknowledgement | Rejection]:
         replies, self._replies = self._replies, []

@@ -2,7 +2,7 @@
 
 The leader broadcasts an `Assignment`, and each worker answers with its `Inventory`. The leader then sends each worker
 an `Allocation`, and again whenever its tasks change. A worker answers each `RoundRequest` with one or more parts, and
-repeats each until it is acknowledged or rejected.
+repeats each until it is acknowledged or rejected. Of a long part it repeats only the offer, and the receiver pulls it.
 """
 
 import enum
@@ -119,12 +119,12 @@ class RoundRequest(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True
     """Encoded `Columns`. Records omit them."""
     id_task: bytes = b""
     """For an id model: an encoded `IdTask`, whose dense part is `task`."""
-    transfer_seconds: float = 0.0
-    """What timeouts allow for the long vectors of this request and of its answers. Records omit it."""
     vectors: dict[str, bytes] = {}
     """The long vectors that `id_task` names, by digest."""
     vector_byte_count: int | msgspec.UnsetType = msgspec.UNSET
     """Their total, by which a worker refuses them before it fetches any. Records omit it."""
+    payload_sizes: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
+    """By digest: the bytes of each vector and of the reference, which clients pull. The leader's hub sets it."""
     holds_rows: bool = False
     """A worker whose memory is full evicts nothing, and reports `needs_memory`. Records omit it."""
     is_pilot: bool = False
@@ -156,6 +156,37 @@ class Part(msgspec.Struct, frozen=True, eq=False, array_like=True, dict=True):
         return np.fromiter(self.splits, np.intp, len(self.splits))
 
 
+PartKey = tuple[str, int]
+"""A worker and its part number."""
+
+
+class AnnouncedPart(msgspec.Struct, frozen=True, array_like=True):
+    """A part that has been computed, and is on its way to the leader."""
+
+    worker: str
+    part_number: int
+    splits: list[Annotated[int, msgspec.Meta(ge=0, lt=2**62)]]
+    is_speculative: bool
+
+    @property
+    def key(self) -> PartKey:
+        return self.worker, self.part_number
+
+    def build_rejection(self, tag: RoundTag, reason: "RejectionReason") -> "Rejection":
+        return Rejection(reason=reason, worker=self.worker, tag=tag, part_number=self.part_number)
+
+
+class TransferStatus(msgspec.Struct, frozen=True, tag=True):
+    """From a relay to the leader's hub, and from that to the retrain, repeatedly while parts are in transit."""
+
+    tag: RoundTag
+    announced: list[AnnouncedPart]
+    """The parts that no earlier status has described."""
+    in_transit: list[PartKey]
+    """All parts that wait for credit, arrive, are in a sum or travel upstream."""
+    stalled: list[PartKey] = []
+
+
 class Submission(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True):
     """One part from a worker, or a batch from a relay.
 
@@ -174,6 +205,17 @@ class Submission(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True):
     @property
     def is_atomic(self) -> bool:
         return self.hessian is not None or self.id_sums is not None
+
+    def count_sum_bytes(self) -> int:
+        hessian_byte_count = 0 if self.hessian is None else self.hessian.nbytes
+        return hessian_byte_count + (self.id_sums.count_bytes() if self.id_sums else 0)
+
+    def list_part_keys(self) -> list[PartKey]:
+        return [(item.worker, item.part_number) for item in self.contributions]
+
+    def announce_parts(self) -> list[AnnouncedPart]:
+        pairs = zip(self.list_part_keys(), self.parts, strict=True)
+        return [AnnouncedPart(*key, part.splits, part.is_speculative) for key, part in pairs]
 
     def __post_init__(self) -> None:
         if len(self.parts) != len(self.contributions):
@@ -204,6 +246,10 @@ class RejectionReason(enum.StrEnum):
     UNAUTHORIZED = "unauthorized"
     OVERSIZED = "oversized"
     NOT_LEADER = "not_leader"
+
+
+PATH_REASONS = (RejectionReason.NOT_LEADER, RejectionReason.UNAUTHORIZED, RejectionReason.OVERLAPPING_SUM)
+"""Another path or another sum may deliver a part that is rejected for one of these."""
 
 
 class Rejection(msgspec.Struct, frozen=True, kw_only=True, tag=True):

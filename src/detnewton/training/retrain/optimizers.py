@@ -22,10 +22,6 @@ from detnewton.optimizer.task import RoundTask
 from detnewton.optimizer.update import Update, apply_round
 from detnewton.training.retrain.messages import RoundRequest
 
-_KEY_COUNT_BYTES = 16
-_FILE_BYTES_PER_ID = 32
-"""Files rarely have more distinct ids than this allows."""
-
 
 class RoundResult(NamedTuple):
     update: Update
@@ -44,9 +40,6 @@ class RoundOptimizer(Protocol):
 
     def extend_request(self, request: RoundRequest) -> RoundRequest: ...
 
-    def estimate_answer_bytes(self, file_bytes: float) -> float:
-        """Return the size of the long vectors in a site's answer. `file_bytes` is that of the window."""
-
     def apply_round(self, inputs: RoundInputs, id_sums: IdSums | None, thread_count: int) -> RoundResult: ...
 
 
@@ -58,9 +51,6 @@ class DenseOptimizer:
 
     def extend_request(self, request: RoundRequest) -> RoundRequest:
         return request
-
-    def estimate_answer_bytes(self, file_bytes: float) -> float:
-        return 0.0
 
     def apply_round(self, inputs: RoundInputs, id_sums: IdSums | None, thread_count: int) -> RoundResult:
         return RoundResult(apply_round(self.state, self._reference, inputs))
@@ -79,11 +69,6 @@ class IdOptimizer:
         task = self._id_task
         vectors = {digest: self._vectors[digest] if self._vectors else b"" for digest in task.list_vector_digests()}
         return replace(request, id_task=encode_value(task), vectors=vectors)
-
-    def estimate_answer_bytes(self, file_bytes: float) -> float:
-        if (task := self._id_task).layout is None:
-            return _KEY_COUNT_BYTES * min(self.ids.max_ids, file_bytes / _FILE_BYTES_PER_ID)
-        return 4.0 * task.id_count * (1 + (task.hierarchy is not None) + 2 * task.needs_structure)
 
     def apply_round(self, inputs: RoundInputs, id_sums: IdSums | None, thread_count: int) -> RoundResult:
         assert id_sums is not None

@@ -1,7 +1,6 @@
 """One request of a round, from the splits that it includes to the inputs that are fixed when it closes."""
 
 from collections import defaultdict
-from collections.abc import Set
 
 import numpy as np
 from msgspec import UNSET
@@ -15,12 +14,6 @@ from detnewton.training.retrain.messages import Columns
 from detnewton.training.retrain.records import Parent
 from detnewton.training.scheduler.scheduler import Scheduler
 
-_MIN_BYTES_PER_SECOND = 25e6
-"""At which long vectors are expected to pass between the leader and a site's workers.
-
-A slower link causes speculative tasks.
-"""
-
 
 class Round:
     def __init__(
@@ -31,12 +24,9 @@ class Round:
         epoch: int,
         reopen_count: int,
         is_renewal: bool,
-        file_bytes: float,
-        sent_digests: Set[str],
         thread_count: int,
         holds_rows: bool,
     ) -> None:
-        """`file_bytes` is the window's size, and `sent_digests` are the vectors of the previous request."""
         self.parent = parent
         self.reopen_count = reopen_count
         self.draft = replace(parent.checkpoint, split_table=b"", included_splits=[], layout_id=layout_id)
@@ -46,12 +36,8 @@ class Round:
         self.state, self.recorded_request = self.optimizer.state, request.strip_vectors()
         id_files = {digest: parent.vectors[digest] for digest in list_id_digests(self.draft.corrections)}
         request = replace(request, vectors=request.vectors | id_files)
-        new_bytes = sum(len(blob) for digest, blob in request.vectors.items() if digest not in sent_digests)
-        transfer_seconds = (new_bytes + self.optimizer.estimate_answer_bytes(file_bytes)) / _MIN_BYTES_PER_SECOND
         columns = Columns(tuple(self.state.feature_names), self.draft.encoding, self.draft.corrections)
-        request = replace(
-            request, columns=encode_value(columns), transfer_seconds=transfer_seconds, holds_rows=holds_rows
-        )
+        request = replace(request, columns=encode_value(columns), holds_rows=holds_rows)
         request = replace(request, vector_byte_count=sum(map(len, request.vectors.values())) or UNSET)
         self.collector = Collector(request, self.optimizer.task, len(is_included), thread_count)
 

@@ -6,7 +6,7 @@ See journal/decisions/scheduler.md and journal/decisions/elastic-pool.md.
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from statistics import median_low
 
 import numpy as np
@@ -20,10 +20,13 @@ from detnewton.training.scheduler.readers import Readers
 from detnewton.training.scheduler.split_table import SplitTable
 from detnewton.training.scheduler.successors import SuccessorChoice, iterate_recallable_splits
 from detnewton.training.scheduler.suspicion import RequestClock
+from detnewton.training.scheduler.transit import PartsInTransit
 from detnewton.training.scheduler.work_queue import WorkQueue
 from detnewton.training.scheduler.workers import Worker
 
 MAX_SPECULATIVE_TASK_COUNT = 2
+MAX_LONG_SPECULATIVE_PART_COUNT = 8
+"""In flight at one time, if parts are long. No relay sums them, so each costs the leader's link as much as a site."""
 PREFETCH_BYTES = 384 * 2**20
 """A worker is kept this far ahead for each thread: what it loads during a report interval and a round trip."""
 _PREFETCH_WORKER_COUNT = 400
@@ -69,6 +72,11 @@ class Scheduler:
         """By split: it is included, and in no accepted part of the open request."""
         self.is_answered = np.zeros(len(table), bool)
         """By split: it is in an accepted part of its primary."""
+        self.transit = PartsInTransit(len(table))
+        self.has_long_parts = False
+        """The open request is an id model's, whose part for one split is nearly as long as a worker's whole answer."""
+        self._speculation_budget = math.inf
+        """How many more speculative tasks the present step may start."""
         self.speculation_log: dict[Worker, tuple[MoveCause, float, dict[int, Worker]]] = {}
         """By suspected worker, until the caller clears it: the first cause and time, and who took each split."""
         self._orphans: dict[int, tuple[Worker, MoveCause]] = {}
@@ -110,7 +118,7 @@ class Scheduler:
     def list_suspected_splits(self) -> list[int]:
         """Return the uncovered splits whose primary is late or unresponsive."""
         suspected = (w for w in self.workers.values() if w.has_open_primaries and (w.is_late or not w.is_responsive))
-        return [index for worker in suspected for index in filter(self.is_uncovered.item, worker.primaries)]
+        return [index for worker in suspected for index in filter(self._is_outstanding, worker.primaries)]
 
     def find_hung_splits(self) -> set[int]:
         """Return those on which two speculative tasks have stalled.
@@ -194,6 +202,7 @@ class Scheduler:
             worker.start_request(now)
         self.clock.start_request(now)
         self._speculative_tasks, self._speculative_holders = {}, {}
+        self.transit = PartsInTransit(len(self.table))
         self.is_uncovered, self.is_answered = self._is_included.copy(), np.zeros(len(self.table), bool)
         if self._queue.length and (workers := [w for w in self.workers.values() if w.is_responsive]):
             unloaded: dict[Worker | None, float] = defaultdict(float)
@@ -263,9 +272,21 @@ class Scheduler:
             self._first_failure_times.pop(index, None)
             self._blocked_speculative_tasks.pop(index, None)
         has_others = is_speculative or len(splits) < len(worker.primaries)
-        worker.has_open_primaries = has_others and any(map(self.is_uncovered.item, worker.primaries))
+        worker.has_open_primaries = has_others and any(map(self._is_outstanding, worker.primaries))
         if not (is_speculative or worker.has_open_primaries):
-            worker.answer_time = now
+            worker.answer_time = min(worker.answer_time, now)
+
+    def set_parts_in_transit(self, keys: Iterable[tuple[str, int]], now: float) -> None:
+        """`keys` are those of `transit.announced_parts` that are in transit. The others follow the ordinary rules."""
+        changed_indices = self.transit.set_moving_parts(keys)
+        for primary in set(self._primaries[changed_indices[self.is_uncovered[changed_indices]]].tolist()) - {None}:
+            primary.has_open_primaries = any(map(self._is_outstanding, primary.primaries))
+        for worker, _, is_speculative in self.transit.moving_parts.values():
+            if not is_speculative and not worker.has_open_primaries:
+                self.clock.record_response(worker, now)
+                worker.answer_time = min(worker.answer_time, now)
+            if not worker.has_open_primaries and all(map(self.transit.is_in_transit.item, worker.speculative_tasks)):
+                worker.record_advance(now)
 
     def schedule_splits(self, now: float, allows_speculation: bool = True) -> None:
         """Extend the queues that are running out, and start the handovers and speculative tasks that are due."""
@@ -273,7 +294,7 @@ class Scheduler:
         self._update_capacities()
         for worker in workers:
             if worker.has_open_primaries:
-                worker.has_open_primaries = any(map(self.is_uncovered.item, reversed(worker.primaries)))
+                worker.has_open_primaries = any(map(self._is_outstanding, reversed(worker.primaries)))
         self.clock.classify_workers(workers, now)
         self._queue.release_retries(now)
         for worker in workers:
@@ -293,7 +314,8 @@ class Scheduler:
             {worker: worker.thread_count - len(worker.speculative_tasks) for worker in self._list_idle_workers()}
         )
         candidates: _Candidates = {}
-        for worker in workers if allows_speculation else ():
+        self._speculation_budget = self._compute_speculation_budget(now) if allows_speculation else 0
+        for worker in workers if self._speculation_budget > 0 else ():
             if slots and worker.has_open_primaries and (cause := _find_cause(worker)):
                 self._start_speculative_tasks(worker, cause, slots, candidates, now)
 
@@ -330,6 +352,10 @@ class Scheduler:
 
     def repeat_allocation(self, worker: Worker) -> None:
         self._changed_workers[worker] = None
+
+    def _is_outstanding(self, index: int) -> bool:
+        """Return whether the split is uncovered, and in no part that is in transit."""
+        return bool(self.is_uncovered.item(index) and not self.transit.is_in_transit.item(index))
 
     def _build_tasks(self, worker: Worker) -> list[Task]:
         table, attempts = self.table, worker.primaries | worker.preloads | worker.speculative_tasks
@@ -398,7 +424,7 @@ class Scheduler:
         due = []
         for worker in (worker for worker in departing if worker.has_open_primaries):
             if not worker.is_connected:
-                due += [i for i, w in worker.successors.items() if not w.has_open_primaries and self.is_uncovered[i]]
+                due += [i for i, w in worker.successors.items() if not w.has_open_primaries and self._is_outstanding(i)]
             elif worker.is_responsive:
                 for index in filter(worker.successors.__contains__, iterate_recallable_splits(worker, byte_counts)):
                     self._recall_split(index)
@@ -581,6 +607,20 @@ class Scheduler:
             worker.load -= self._queue.byte_counts[index]
             self._changed_workers[worker] = None
 
+    def _compute_speculation_budget(self, now: float) -> float:
+        """Long speculative parts use only idle links: they would delay the vectors and the primary parts in transit.
+
+        A late worker thus gets as much extra time as those transfers take, whatever the rate of the links.
+        """
+        if not self.has_long_parts:
+            return math.inf
+        workers = self.workers.values()
+        is_downloading = any(now < worker.unblocked_time + self.clock.timeout for worker in workers)
+        if is_downloading or not all(part.is_speculative for part in self.transit.moving_parts.values()):
+            return 0
+        task_count = sum(len(worker.speculative_tasks) for worker in workers if worker.is_responsive)
+        return MAX_LONG_SPECULATIVE_PART_COUNT - task_count
+
     def _start_speculative_tasks(
         self, primary: Worker, cause: MoveCause, slots: Counter[Worker], candidates: _Candidates, now: float
     ) -> None:
@@ -595,7 +635,7 @@ class Scheduler:
         may_stream = is_urgent and (primary.is_slow or not primary.is_responsive)
         byte_budget = math.inf if is_urgent or primary.is_slow else primary.outstanding_byte_count
         timeout = self.clock.timeout + min(self.clock.median_time, now) - self.clock.start_time
-        for index in (index for index in reversed(primary.primaries) if self.is_uncovered[index] and slots):
+        for index in (index for index in reversed(primary.primaries) if self._is_outstanding(index) and slots):
             if (byte_budget := byte_budget - self._queue.byte_counts[index]) < 0:
                 return
             if index in (primary.recalls if primary.is_connected else primary.successors):
@@ -621,6 +661,9 @@ class Scheduler:
                 slots[worker] -= 1
                 if not slots[worker]:
                     del slots[worker]
+                self._speculation_budget -= 1
+                if self._speculation_budget <= 0:
+                    slots.clear()
 
     def _choose_speculative_worker(
         self, index: int, busy: set[Worker], slots: Counter[Worker], candidates: _Candidates

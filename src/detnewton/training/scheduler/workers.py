@@ -94,10 +94,13 @@ class Worker:
     _report_seconds: float = 0.0
     urgent_splits: set[int] = field(default_factory=set)
     has_open_primaries: bool = False
+    """Some of its primary splits are neither covered nor in a part that is in transit."""
+    unblocked_time: float = -math.inf
+    """When it last waited for a transfer, such as that of the request's vectors. It computes only afterwards."""
     is_superseded: bool = False
     """Speculative tasks have covered some of its splits while it was slow. Omitting those looks like progress."""
     answer_time: float = math.inf
-    """Of the part that completed its primaries. It is infinite again if it gets more."""
+    """When the part that completed its primaries was announced or admitted. It is infinite again if it gets more."""
     completed_byte_count: float = 0.0
     elapsed_seconds: float = 0.0
     """By its own clock, at its last progress."""
@@ -187,7 +190,7 @@ class Worker:
 
     def record_transfer(self, now: float) -> None:
         self.record_contact(now)
-        self.transfer_time = now
+        self.transfer_time = self.unblocked_time = now
 
     def record_advance(self, now: float) -> None:
         self.progress_time, self.is_stalled, self.has_read = now, False, True

@@ -9,8 +9,13 @@ from detnewton.formats.settings import TimingSettings
 from detnewton.nodes.coordinator.retrains.admission import MemoryAdmission
 from detnewton.nodes.coordinator.retrains.driver import MachineDriver
 from detnewton.nodes.transport.hub import Hub
-from detnewton.training.retrain.members import Members
-from detnewton.training.retrain.messages import RejectionReason, Submission, WorkerIdentity, get_retrain_id
+from detnewton.training.retrain.messages import (
+    RejectionReason,
+    Submission,
+    TransferStatus,
+    WorkerIdentity,
+    get_retrain_id,
+)
 from detnewton.training.scheduler.memory_limits import MemoryLimits
 from detnewton.training.scheduler.messages import FingerprintReport, Inventory, WorkerProgress
 from detnewton.training.scheduler.placement import Placement
@@ -33,6 +38,7 @@ class Drivers:
         self._sequence_numbers: dict[str, dict[tuple[str, type], int]] = {}
         """By slot, then by connected worker and message type: the highest `sequence_number` that has arrived."""
         hub.on_transfer = self._record_transfer
+        hub.on_transfer_status = self._deliver_transfer_status
         self.reset()
 
     def reset(self) -> None:
@@ -67,12 +73,13 @@ class Drivers:
             driver.add_event(lambda members, _: members.disconnect_worker(identity.name))
 
     def _record_transfer(self, names: list[str]) -> None:
-        def record_in_members(members: Members, now: float) -> None:
-            for worker in filter(None, map(members.workers.get, names)):
-                worker.record_transfer(now)
-
         for driver in self._drivers.values():
-            driver.add_event(record_in_members)
+            driver.add_event(lambda members, now: members.record_blocked_workers(names, now))
+
+    def _deliver_transfer_status(self, status: TransferStatus) -> None:
+        for driver in self._drivers.values():
+            if driver.machine and driver.machine.assignment.retrain_id == status.tag.retrain_id:
+                driver.add_event(lambda members, now: members.handle_transfer_status(status, now))
 
     def deliver_message(self, message: Inventory | FingerprintReport | WorkerProgress | Submission) -> bool:
         """Return False if its retrain is not running."""
