@@ -20,12 +20,12 @@ by calculation 6.7 GB for the 14,000 splits of 2 billion rows.
 
 A retrain has three sources of its encoding, and only moves forward: the previous model, a partial profile, a full profile.
 
-- The evidence is a sufficient condition: a flag for a cell without a feature, a saturating count for each category and indicator, and three shares for
-  each origin, from 1,024 sampled rows of a chunk. It takes 160 bytes for 40 columns with nulls. If it fails, the profile decides, and the rows stay in
+- The evidence is a sufficient condition: a flag for a cell without a feature, a saturating count for each category and indicator, and three quantiles for
+  each origin, from 1,024 sampled rows of a chunk. It takes 320 bytes for 40 columns with nulls. If it fails, the profile decides, and the rows stay in
   memory if it gives the same encoding.
 - A confirmed encoding has the features that a profile would give on the training rows. It differs in three ways. A category or a null that only
-  held-out rows have gets no feature, which would be 0 in every training row. A category keeps its spelling. An origin in the middle third of its column
-  is kept, even in a gap between two clusters.
+  held-out rows have gets no feature, which would be 0 in every training row. A category keeps its spelling. An origin is kept up to a quarter further from its
+  column than a profile would allow, and no outliers are excluded from a column of which a third is one value.
 - A null or NaN in a column without an indicator fails the load of its chunk at once, so little of the load is lost. An unknown category
   fails its split in round 1. The first version noticed it only at the round's close, which would have doubled the reads of a vocabulary that changes hourly.
 - A partial profile skips a column in the splits whose footers count no null in it. If another split has one, the round is repeated for that column, so that
@@ -41,5 +41,8 @@ A retrain has three sources of its encoding, and only moves forward: the previou
 
 ## Wrong guesses
 
+- The first rule confirmed an origin in the middle third of its column, because the manual calls it a value near the median. It is a trimmed mean, which for a
+  heavy-tailed count is above that third. On 8 machines with regional files, every warm hour therefore profiled after round 1, kept the encoding, and took
+  11.9 s. The tests had only normal columns, and Spark's reference files had passed by chance. The evidence now has quantiles, and the profile's own rule judges them.
 - The flag that a profile is due was cleared when that round opened. A round that had to be repeated then went on with the old encoding. The test that
   compares a cluster's encoding with a full profile's after each of nine changes found it.

@@ -8,6 +8,8 @@ import pytest
 from scipy.special import expit
 
 from detnewton.datasets.snapshots import find_files
+from detnewton.datasets.synthetic.files import write_snapshot
+from detnewton.datasets.synthetic.spec import FileLayout, Layout, ShardSizes, SyntheticSpec
 from detnewton.errors import MissingIndicatorError
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split
@@ -15,7 +17,7 @@ from detnewton.loading.chunks import summarize_split
 from detnewton.loading.profiling import profile_split
 from detnewton.loading.split_reader import SplitReader, SplitSource
 from detnewton.numerics.tile_memory import TileMemory
-from detnewton.objective.encoding_reuse import is_encoding_confirmed, merge_evidence
+from detnewton.objective.encoding_reuse import explain_contradiction, merge_evidence
 from detnewton.objective.origins import assign_origins
 from detnewton.objective.profile import ProfileSum, concentrate_profiles
 from tests.model.training import compute_encoded_gap, publish_snapshot, run_single_replica, write_frames
@@ -76,7 +78,7 @@ HARMLESS_CHANGES = {
     ),
     "few values": lambda frames: [frame.assign(price=frame["price"].where(frame.index % 10 == 0)) for frame in frames],
     "five rows of a category": lambda frames: replace_site(frames, 5),
-    "near origin": lambda frames: shift_prices(frames, 0.1),
+    "near origin": lambda frames: shift_prices(frames, 3),
     "absent column with an indicator": lambda frames: [*frames[:2], frames[2].drop(columns="price")],
 }
 
@@ -91,26 +93,25 @@ def profile_files(directory, sketched_names=None):
     return [profile_split(*item, settings, NAMES, sketched_names=sketched_names) for item in list_splits(directory)]
 
 
-def build_encoding(profiles, previous_encoding=None):
+def build_encoding(profiles, previous_encoding=None, names=NAMES):
     total = ProfileSum()
     for profile in profiles:
         total.add_profile(profile)
-    return assign_origins(total.build_encoding(NAMES, allows_missing=True), total.sketches, previous_encoding)
+    return assign_origins(total.build_encoding(names, allows_missing=True), total.sketches, previous_encoding)
 
 
-def is_confirmed_by_loading(directory, encoding):
+def is_confirmed_by_loading(directory, encoding, settings=SETTINGS):
     summaries = []
     for file, split in list_splits(directory):
         source = SplitSource(split, (file,), "", 0, False)
-        reader = SplitReader(source, DataSettings(**SETTINGS), sorted(encoding.list_feature_names()), encoding)
+        reader = SplitReader(source, DataSettings(**settings), sorted(encoding.list_feature_names()), encoding)
         try:
             chunks = [reader.load_chunk(chunk, TileMemory(), 1, lambda _: None) for chunk in reader.read_chunks(2**18)]
         except MissingIndicatorError:
             return False
-        assert len(chunks) > 1
         summaries.append(summarize_split([summary for _, summary in chunks]))
     items, row_counts = [item.encoding_evidence for item in summaries], [item.training_row_count for item in summaries]
-    return is_encoding_confirmed(merge_evidence(items, row_counts))
+    return not explain_contradiction(encoding, merge_evidence(items, row_counts))
 
 
 @pytest.mark.parametrize("change", CHANGES | HARMLESS_CHANGES)
@@ -120,6 +121,46 @@ def test_loading_confirms_an_encoding_exactly_if_a_profile_keeps_it(tmp_path, ch
     encoding = build_encoding(profile_files(tmp_path / "old"))
     is_kept = build_encoding(profile_files(tmp_path / "new"), encoding) == encoding
     assert is_confirmed_by_loading(tmp_path / "new", encoding) == is_kept == (change in HARMLESS_CHANGES)
+
+
+def profile_numbers(directory, names, previous_encoding=None):
+    profiles = [profile_split(*item, DataSettings(missing="indicator"), names) for item in list_splits(directory)]
+    return build_encoding(profiles, previous_encoding, names)
+
+
+@pytest.mark.parametrize("layout", Layout)
+def test_next_generated_hour_confirms_the_encoding(tmp_path, layout):
+    """The origin of a heavy-tailed count is near its mean, which is far above its median."""
+    fields = {"shard_count": 8, "rows_per_shard": 3000, "feature_count": 200, "sizes": ShardSizes.ZIPF, "seed": 31}
+    for hour in range(2):
+        spec = SyntheticSpec(layout=layout, file_layout=FileLayout.SPARK_NULLS, site_count=4, hour=hour, **fields)
+        write_snapshot(spec, tmp_path / str(hour))
+    encoding = profile_numbers(tmp_path / "0", spec.get_feature_names())
+    assert is_confirmed_by_loading(tmp_path / "1", encoding, {"missing": "indicator"})
+
+
+DISTRIBUTIONS = {
+    "log-normal": lambda generator, _: generator.lognormal(0, 2, ROW_COUNT),
+    "Pareto": lambda generator, _: generator.pareto(1, ROW_COUNT),
+    "balanced flag": lambda generator, _: generator.integers(0, 2, ROW_COUNT),
+    "mostly zero": lambda generator, _: generator.poisson(0.3, ROW_COUNT) * generator.exponential(size=ROW_COUNT),
+    "constant": lambda _generator, _: np.full(ROW_COUNT, 0.1),
+    "sentinel": lambda generator, _: (1.8e9 + generator.uniform(0, 3600, ROW_COUNT)) * (np.arange(ROW_COUNT) % 4 > 0),
+    "sorted": lambda generator, file_index: file_index + generator.random(ROW_COUNT),
+    "currencies": lambda generator, file_index: generator.lognormal(size=ROW_COUNT) * 150 ** (file_index % 3),
+    "one file": lambda generator, file_index: np.where(file_index == 3, generator.normal(50, 1, ROW_COUNT), np.nan),
+    "empty": lambda _generator, _: np.full(ROW_COUNT, np.nan),
+}
+
+
+@pytest.mark.parametrize("name", DISTRIBUTIONS)
+def test_origin_holds_in_further_hours_of_the_same_distribution(tmp_path, name):
+    generator = np.random.default_rng(0)
+    for hour in range(4):
+        frames = [pd.DataFrame({"x": DISTRIBUTIONS[name](generator, index), "label": 0}) for index in range(8)]
+        write_frames(tmp_path / str(hour), [frame.assign(x=frame["x"].mask(frame.index % 7 == 0)) for frame in frames])
+    encoding = profile_numbers(tmp_path / "0", ["x"])
+    assert all(is_confirmed_by_loading(tmp_path / hour, encoding, {"missing": "indicator"}) for hour in "123")
 
 
 def test_partial_profile_reads_only_columns_with_nulls_and_the_requested_ones(tmp_path):
@@ -182,6 +223,8 @@ def test_unchanged_warm_hour_is_read_once(tmp_path, options):
             read_byte_count = sum(cluster.client.get_round(status.rounds[0].version).read_byte_counts.values())
             read_ratios.append(read_byte_count / sum(path.stat().st_size for path in directory.iterdir()))
     assert read_ratios[0] - 0.3 > max(read_ratios[1:]), read_ratios
+    lines = [line for line in (tmp_path / "state" / "nodes.log").read_text().splitlines() if "profiling the" in line]
+    assert lines and all("no earlier model has an encoding" in line for line in lines)
 
 
 def test_category_too_rare_for_a_feature_is_trained_as_other(tmp_path):

@@ -121,10 +121,10 @@ class EncodingEvidence(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     Each indicator follows, with that count if it has a row.
     """
-    origin_shares: bytes
-    """Three runs of one byte for each origin: the share of the rows that have a value in its column, and the shares of
-    those values that are at most and at least the origin.
-    """
+    value_shares: bytes
+    """For each column with an origin, the share of the rows that have a value, in 255ths."""
+    origin_distances: bytes
+    """For each such column, three quantiles of its values less its origin, as bfloat16."""
 
 
 class SplitSummary(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):

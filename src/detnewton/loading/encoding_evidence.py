@@ -11,7 +11,7 @@ from detnewton.formats.splits import EncodingEvidence
 from detnewton.model.encoding import Encoding, FeatureKind
 from detnewton.numerics.row_block import RowBlock
 from detnewton.numerics.split_rows import SplitRows
-from detnewton.objective.encoding_reuse import build_evidence
+from detnewton.objective.encoding_reuse import build_evidence, compute_quantiles, list_origin_columns
 from detnewton.objective.profile import MIN_CATEGORY_ROW_COUNT
 
 _SAMPLED_ROW_COUNT = 1024
@@ -37,7 +37,7 @@ def _index_features(encoding: Encoding, feature_names: tuple[str, ...]) -> _Feat
     by_kind = defaultdict(list)
     for feature in features:
         by_kind[feature.kind].append(indices[feature.name])
-    origin_columns = [column for column in encoding.columns if column.has_indicator and column.categories is None]
+    origin_columns = list_origin_columns(encoding)
     return _FeatureIndices(
         by_kind={kind: by_kind[kind] for kind in FeatureKind},
         without_indicator=frozenset(indices[item.name] for item in features if not item.column.has_indicator),
@@ -58,14 +58,22 @@ def collect_evidence(
     category_weights = moments.weight_sum * moments.means[indices.by_kind[FeatureKind.CATEGORY]]
     category_row_counts = np.ceil(category_weights / (max_weight or 1) - _COUNT_TOLERANCE)
     indicator_row_counts = MIN_CATEGORY_ROW_COUNT * (moments.maxima[indices.by_kind[FeatureKind.MISSING]] > 0.5)
-    cell_weights = _compare_with_origins(blocks, rows.training_row_count, indices)
-    return build_evidence(has_unencoded_cells, np.append(category_row_counts, indicator_row_counts), cell_weights)
+    row_counts = np.append(category_row_counts, indicator_row_counts)
+    distances, has_value = _sample_distances(blocks, rows.training_row_count, indices)
+    value_shares = has_value.mean(axis=1)
+    return build_evidence(has_unencoded_cells, row_counts, value_shares, compute_quantiles(distances, has_value))
 
 
-def _compare_with_origins(blocks: list[RowBlock], training_row_count: int, indices: _FeatureIndices) -> np.ndarray:
-    """Return the `cell_weights` of `build_evidence`, from a random sample of the training rows."""
-    counts, sampled_count, origins = np.zeros((3, len(indices.origins))), 0, indices.origins[:, None]
-    for block in blocks if len(origins) else ():
+def _sample_distances(
+    blocks: list[RowBlock], training_row_count: int, indices: _FeatureIndices
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return the cells of a random sample of the training rows less their origins, and which are not missing.
+
+    Both are by column and row. Without a training row, the sample is one row of missing cells.
+    """
+    origins, count = indices.origins[:, None], len(indices.origins)
+    distances, has_value = [], []
+    for block in blocks if count else ():
         training_rows = np.flatnonzero(block.weights)
         if not len(training_rows):
             continue
@@ -73,9 +81,8 @@ def _compare_with_origins(blocks: list[RowBlock], training_row_count: int, indic
         sampled_rows = np.sort(np.random.default_rng(block.first_row).choice(training_rows, size, replace=False))
         view = block.select_columns(np.array(indices.origin_features))
         panel = view.gather_panel(sampled_rows, np.ones(size), (view.units, view.shifts))
-        distances, is_present = panel[: len(origins)] - origins, panel[len(origins) : -1] < 0.5
-        tolerances = _VALUE_TOLERANCE * (np.abs(origins) + np.abs(view.shifts[: len(origins), None]))
-        masks = is_present, is_present & (distances <= tolerances), is_present & (distances >= -tolerances)
-        counts += np.count_nonzero(masks, axis=2)
-        sampled_count += size
-    return counts / max(sampled_count, 1)
+        differences = panel[:count] - origins
+        tolerances = _VALUE_TOLERANCE * (np.abs(origins) + np.abs(view.shifts[:count, None]))
+        distances.append(np.where(np.abs(differences) <= tolerances, 0, differences))
+        has_value.append(panel[count:-1] < 0.5)
+    return np.hstack(distances or [np.zeros((count, 1))]), np.hstack(has_value or [np.zeros((count, 1), bool)])

@@ -17,7 +17,7 @@ _SKETCH_FORMAT = struct.Struct(f"<{2 * _VALUE_COUNT + 3}d")
 """The lowest and the highest distinct values, then their counts, then the other cells' count, mean and variance."""
 _MAX_PENDING_COUNT = 256
 _PROBABILITIES = np.array([1, 3, 5]) / 6
-_RANK_SHARES = np.array([1 / 6, 0.47, 5 / 6])
+RANK_SHARES = np.array([1 / 6, 0.47, 5 / 6])
 """For inexact ranks. At exactly 1/2, their error would decide between the two values of a balanced flag."""
 _MAX_NEAR_DISTANCE = 2
 """From the interval between the outer quantiles, in multiples of its width."""
@@ -79,9 +79,15 @@ class Quantiles(NamedTuple):
     median: float
     high: float
 
-    def is_near(self, value: float) -> bool:
-        distance = _MAX_NEAR_DISTANCE * (self.high - self.low)
+    def is_near(self, value: float, distance_factor: float = 1.0) -> bool:
+        distance = distance_factor * _MAX_NEAR_DISTANCE * (self.high - self.low)
         return self.low - distance <= value <= self.high + distance
+
+    def exclude_outliers(self) -> "Quantiles":
+        """Limit the distance of each outer quantile from the median to a multiple of the other one's."""
+        low, median, high = self
+        max_distance = _MAX_DISTANCE_RATIO * min(median - low, high - median)
+        return Quantiles(max(low, median - max_distance), median, min(high, median + max_distance))
 
 
 def estimate_quantiles(sketch: bytes, order_statistics: bytes) -> Quantiles | None:
@@ -105,9 +111,7 @@ def estimate_quantiles(sketch: bytes, order_statistics: bytes) -> Quantiles | No
     if not count:
         return estimate
     _, ranked = decode_order_statistics(order_statistics)
-    low, median, high = ranked[(_RANK_SHARES * len(ranked)).astype(np.intp)].tolist()
-    max_distance = _MAX_DISTANCE_RATIO * min(median - low, high - median)
-    quantiles = Quantiles(max(low, median - max_distance), median, min(high, median + max_distance))
+    quantiles = Quantiles(*ranked[(RANK_SHARES * len(ranked)).astype(np.intp)].tolist()).exclude_outliers()
     is_exact = not SKETCH_TAIL_SIZE <= indices[1] < SKETCH_TAIL_SIZE + len(_PROBABILITIES)
     if is_exact or quantiles.is_near(estimate.median):
         return quantiles._replace(median=estimate.median)

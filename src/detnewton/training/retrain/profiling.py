@@ -18,7 +18,12 @@ from detnewton.model import Model
 from detnewton.model.encoding import Encoding
 from detnewton.objective.buckets import assign_edges
 from detnewton.objective.column_patterns import merge_columns
-from detnewton.objective.encoding_reuse import is_encoding_confirmed, merge_evidence, reuse_encoding
+from detnewton.objective.encoding_reuse import (
+    explain_contradiction,
+    explain_unusable_encoding,
+    merge_evidence,
+    reuse_encoding,
+)
 from detnewton.objective.id_fields import divide_columns
 from detnewton.objective.origins import assign_origins
 from detnewton.objective.profile import ProfileSum, SplitProfile
@@ -49,7 +54,9 @@ class EncodingCheck:
     def __init__(self, previous_model: Model | None) -> None:
         self.is_profile_due = False
         """The rows contradict the encoding. The machine clears it once a profile round has given another."""
+        self.profile_reason = ""
         self._previous_model = previous_model
+        self._previous_encoding = previous_model.encoding if previous_model else None
         self._source = EncodingSource.PREVIOUS_MODEL
         self.is_reused = False
         """False also for an earlier leader's encoding, which that leader has checked on the splits that it counted."""
@@ -58,32 +65,36 @@ class EncodingCheck:
 
     def reuse_encoding(self, selected_names: list[str], settings: DataSettings, has_late_file: bool) -> Encoding | None:
         """Return the previous model's encoding, without id types, or None if a profile round must follow."""
-        encoding = None
-        if self._source is EncodingSource.PREVIOUS_MODEL and self._previous_model and not has_late_file:
-            encoding = reuse_encoding(self._previous_model, selected_names, settings)
-        if encoding is None and self._source is EncodingSource.PREVIOUS_MODEL:
+        if has_late_file:
+            self.profile_reason = "the encoding was chosen without a file that has now been read"
+        elif self._source is EncodingSource.PREVIOUS_MODEL:
+            self.profile_reason = explain_unusable_encoding(self._previous_model, selected_names, settings)
+        self.is_reused = not self.profile_reason
+        if self.is_reused:
+            assert self._previous_encoding is not None
+            return reuse_encoding(self._previous_encoding, selected_names, settings)
+        if self._source is EncodingSource.PREVIOUS_MODEL:
             self._source = EncodingSource.PARTIAL_PROFILE
-        self.is_reused = encoding is not None
-        return encoding
+        return None
 
     def list_sketched_names(self, selected_names: list[str]) -> Collection[str]:
         """Return the columns that a profile must read, whatever the footers count."""
         if self._source is EncodingSource.FULL_PROFILE:
             return selected_names
-        encoding = self._previous_model.encoding if self._previous_model else None
-        return [column.name for column in encoding.columns if column.has_indicator] if encoding else []
+        columns = self._previous_encoding.columns if self._previous_encoding else ()
+        return [column.name for column in columns if column.has_indicator]
 
     def check_failures(self, supervisor: Supervisor) -> bool:
         """Return whether a profile is due because a worker has refused a split that another encoding may fit."""
         failures = supervisor.scheduler.readers.failures.values()
         causes = [cause for item in failures for cause in item.causes.values() if _refuses_content(cause)]
-        if any(self.is_reused or cause.lacks_indicator for cause in causes):
-            self._require_profile()
+        if messages := [cause.message for cause in causes if self.is_reused or cause.lacks_indicator]:
+            self._require_profile(messages[0])
         return self.is_profile_due
 
     def check_evidence(self, supervisor: Supervisor) -> bool:
         """Return whether a profile is due because the loaded splits do not confirm a reused encoding."""
-        if not self.is_reused:
+        if not (self.is_reused and self._previous_encoding):
             return False
         table = supervisor.table
         indices = np.flatnonzero(table.is_active & (table.training_row_counts > 0)).tolist()
@@ -91,13 +102,15 @@ class EncodingCheck:
             self._checked_splits = checked_splits
             summaries = [summary for index in indices if (summary := table.records[index].summary)]
             items = [summary.encoding_evidence for summary in summaries]
-            if not is_encoding_confirmed(merge_evidence(items, [item.training_row_count for item in summaries])):
-                self._require_profile()
+            evidence = merge_evidence(items, [summary.training_row_count for summary in summaries])
+            if reason := explain_contradiction(self._previous_encoding, evidence):
+                self._require_profile(reason)
         return self.is_profile_due
 
-    def _require_profile(self) -> None:
+    def _require_profile(self, reason: str) -> None:
         if self._source is not EncodingSource.FULL_PROFILE:
-            self._source, self.is_profile_due = EncodingSource(self._source.value + 1), True
+            self._source = EncodingSource(self._source.value + 1)
+            self.is_profile_due, self.profile_reason = True, reason
 
 
 class LateFiles:
