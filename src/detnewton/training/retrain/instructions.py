@@ -21,6 +21,8 @@ class Broadcast(msgspec.Struct, frozen=True):
 
     request: RoundRequest
     reference_blob: bytes | None
+    profile_reason: str = ""
+    """Why the columns are profiled, if `request` asks for that."""
 
 
 class Reply(msgspec.Struct, frozen=True):

@@ -365,7 +365,7 @@ class RetrainMachine:
 
     def _broadcast_profile_request(self, profiles: ProfileRound) -> None:
         self._send_allocations()
-        self._instructions.append(Broadcast(profiles.request, None))
+        self._instructions.append(Broadcast(profiles.request, None, self._encoding_check.profile_reason))
 
     def _discard_tables(self, supervisor: Supervisor, now: float) -> bool:
         """Return whether a table is outdated, or has packed a file that must be excluded or read on its own."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import logging
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -52,6 +53,8 @@ _COMMIT_SECONDS = 2.0
 """Between a round and the next request, which it would delay, no progress is built for this long."""
 _ALLOCATIONS_PER_YIELD = 200
 _MEASURING_THREAD_COUNT = 8
+
+logger = logging.getLogger(__name__)
 
 _EXECUTOR = ThreadPoolExecutor(1, "retrain")
 """Concurrent machines share a placement, and consecutive ones a planner, so their calls must not overlap."""
@@ -191,7 +194,10 @@ class MachineDriver:
                             self._hub.send_allocation(replace(allocation, slot=self._planner.slot))
                             if count % _ALLOCATIONS_PER_YIELD == 0:
                                 await asyncio.sleep(0)
-                    case Broadcast(request, reference_blob):
+                    case Broadcast(request, reference_blob, profile_reason):
+                        if profile_reason:
+                            fields = {"retrain": request.tag.retrain_id, "reason": profile_reason}
+                            logger.info("profiling the columns", extra=fields)
                         self._hub.set_request(replace(request, slot=self._planner.slot), reference_blob)
                     case Reply(replies):
                         self._send_replies(replies)
