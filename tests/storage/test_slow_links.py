@@ -26,6 +26,7 @@ DIGEST = compute_digest(CONTENT)
 async def connect_slowly(start_replicas, monkeypatch):
     """Return a replica, and a client of it behind a link that stalls after `max_step_count` steps."""
     monkeypatch.setattr(peer_module, "_MIN_BYTES_PER_SECOND", 2**40)
+    monkeypatch.setattr(wire, "MIN_STRIPED_BYTES", 2**40)  # The link's rate is that of one connection.
     tasks = []
 
     async def forward_bytes(reader, writer, max_step_count):

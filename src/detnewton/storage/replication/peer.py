@@ -1,16 +1,17 @@
 """The client of another replica's archive."""
 
 import asyncio
+import secrets
 from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager
 from functools import partial
 from http import HTTPStatus
-from typing import TypeVar
+from typing import NoReturn, TypeVar
 
 import aiohttp
 import msgspec
 
-from detnewton.concurrency.tasks import start_task
+from detnewton.concurrency.tasks import cancel_tasks, run_until_first_exit, start_task
 from detnewton.config.history import HistoryConfig
 from detnewton.formats.codec import compute_digest
 from detnewton.storage.consensus.compatibility import RECIPIENT_HEADER, describe_incompatibility
@@ -31,6 +32,7 @@ _MIN_BYTES_PER_SECOND = 2**20
 _MAX_ERROR_BYTES = 1000
 _MAX_UPLOAD_COUNT = 2
 _UPLOAD_RETRY_DELAYS_SECONDS = (0.02, 0.2, 0.5)
+_REFUSAL_SECONDS = 1.0
 
 
 class _ConnectionFailedError(HistoryUnavailableError):
@@ -53,6 +55,16 @@ async def _limit_idle_time(timeout_seconds: float, body: UploadBody | None) -> A
         finally:
             if body:
                 body.report_progress = None
+
+
+async def _raise_stripe_failure(stripes: list[asyncio.Task[HistoryUnavailableError | None]]) -> NoReturn:
+    """Wait until the connection of a stripe fails. The upload's first request reports any other failure."""
+    for stripe in asyncio.as_completed(stripes):
+        if isinstance(error := await stripe, _ConnectionFailedError):
+            await asyncio.sleep(_REFUSAL_SECONDS)  # A peer that refuses the upload closes this connection too.
+            raise error
+    while True:
+        await asyncio.Event().wait()
 
 
 class PeerArchive:
@@ -120,9 +132,10 @@ class PeerArchive:
         """
         if len(self._uploads) >= _MAX_UPLOAD_COUNT:
             self._uploads.pop(0).cancel()
-        body = UploadBody(blobs)
-        task = start_task(self._upload_with_retries("/documents" if uses_reserve else "/blobs", body))
-        task.add_done_callback(partial(self._finish_upload, body))
+        stripe_count = wire.STRIPE_COUNT if sum(map(len, blobs.values())) >= wire.MIN_STRIPED_BYTES else 1
+        bodies = [UploadBody(blobs, index, stripe_count) for index in range(stripe_count)]
+        task = start_task(self._upload_with_retries("/documents" if uses_reserve else "/blobs", bodies))
+        task.add_done_callback(partial(self._finish_upload, bodies))
         self._uploads.append(task)
         return task
 
@@ -131,8 +144,9 @@ class PeerArchive:
             task.cancel()
         await asyncio.gather(*self._uploads, return_exceptions=True)
 
-    def _finish_upload(self, body: UploadBody, task: asyncio.Task[wire.ReplicaState]) -> None:
-        body.release_blobs()
+    def _finish_upload(self, bodies: list[UploadBody], task: asyncio.Task[wire.ReplicaState]) -> None:
+        for body in bodies:
+            body.release_blobs()
         if task in self._uploads:
             self._uploads.remove(task)
 
@@ -141,19 +155,37 @@ class PeerArchive:
         self.inventory_token = state.inventory_token
         return state
 
-    async def _upload_with_retries(self, path: str, body: UploadBody) -> wire.ReplicaState:
+    async def _upload_with_retries(self, path: str, bodies: list[UploadBody]) -> wire.ReplicaState:
         for delay_seconds in _UPLOAD_RETRY_DELAYS_SECONDS:
             try:
-                return await self._send_upload(path, body)
+                return await self._send_upload(path, bodies)
             except _ConnectionFailedError:
                 await asyncio.sleep(delay_seconds)
-        return await self._send_upload(path, body)
+        return await self._send_upload(path, bodies)
 
-    async def _send_upload(self, path: str, body: UploadBody) -> wire.ReplicaState:
+    async def _send_upload(self, path: str, bodies: list[UploadBody]) -> wire.ReplicaState:
+        """After a success the other stripes end by themselves, so that the next upload reuses their connections."""
+        upload_id = secrets.token_hex(16)
+        stripes = [start_task(self._send_stripe(upload_id, index, body)) for index, body in enumerate(bodies) if index]
         try:
-            return self._record_state(await self._fetch_value("POST", path, wire.ReplicaState, body))
+            path += f"?{wire.UPLOAD_PARAMETER}={upload_id}" if stripes else ""
+            first_stripe = self._fetch_value("POST", path, wire.ReplicaState, bodies[0])
+            return self._record_state(
+                await (run_until_first_exit(first_stripe, _raise_stripe_failure(stripes)) if stripes else first_stripe)
+            )
+        except BaseException:
+            await cancel_tasks(stripes)
+            raise
         finally:
-            body.discard_unsent_data()
+            for body in bodies:
+                body.discard_unsent_data()
+
+    async def _send_stripe(self, upload_id: str, index: int, body: UploadBody) -> HistoryUnavailableError | None:
+        try:
+            async with self._open_response("POST", f"/stripes/{upload_id}/{index}", body):
+                return None
+        except HistoryUnavailableError as error:
+            return error
 
     async def _fetch_value(self, method: str, path: str, value_type: type[T], body: UploadBody | None = None) -> T:
         async with self._open_response(method, path, body) as response:

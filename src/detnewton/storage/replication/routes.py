@@ -1,6 +1,7 @@
 """The HTTP routes that a replica serves to its peers. The caller authenticates the requests."""
 
 import asyncio
+import itertools
 from collections.abc import Iterator
 from concurrent.futures import Future
 from http import HTTPStatus
@@ -15,6 +16,7 @@ from detnewton.storage.blobs.store import verify_chunks
 from detnewton.storage.errors import CorruptFileError, HistoryUnavailableError, UploadTooLargeError
 from detnewton.storage.replication import wire
 from detnewton.storage.replication.local import LocalArchive
+from detnewton.storage.replication.stripes import StripedUploads
 
 
 def _build_response(value: object) -> web.Response:
@@ -22,22 +24,26 @@ def _build_response(value: object) -> web.Response:
 
 
 class _UploadReader:
-    """Reads a request body with a timeout on each read, from the event loop or from a writing thread."""
+    """Reads an upload's stripes in turn, with a timeout on each read, from the event loop or from a writing thread."""
 
-    def __init__(self, stream: StreamReader, timeout_seconds: float) -> None:
-        self._stream = stream
+    def __init__(self, streams: list[asyncio.Future[StreamReader]], timeout_seconds: float) -> None:
+        self._first_stream = streams[0]
+        self._streams = itertools.cycle(streams)
         self._timeout_seconds = timeout_seconds
         self._loop = asyncio.get_running_loop()
 
     async def read_manifest(self) -> wire.UploadManifest:
-        length = int.from_bytes(await self._read_chunk(wire.MANIFEST_LENGTH_BYTES))
+        length = int.from_bytes(await self._read_chunk(self._first_stream, wire.MANIFEST_LENGTH_BYTES))
         if length > wire.MAX_MANIFEST_BYTES:
             raise web.HTTPBadRequest(text=f"the manifest has {length} bytes; the limit is {wire.MAX_MANIFEST_BYTES}")
-        manifest: wire.UploadManifest = msgspec.msgpack.decode(await self._read_chunk(length), type=wire.UploadManifest)
+        data = await self._read_chunk(self._first_stream, length)
+        manifest: wire.UploadManifest = msgspec.msgpack.decode(data, type=wire.UploadManifest)
         return manifest
 
     def iterate_chunks(self, byte_count: int) -> Iterator[bytes]:
         """Yield the next `byte_count` bytes in a thread. The loop receives one chunk ahead of the consumer."""
+        if not byte_count:
+            return
         pending = self._request_chunk(byte_count)
         while byte_count:
             chunk = pending.result()
@@ -47,14 +53,15 @@ class _UploadReader:
             yield chunk
 
     def _request_chunk(self, remaining_bytes: int) -> Future[bytes]:
-        return asyncio.run_coroutine_threadsafe(self._read_chunk(min(remaining_bytes, wire.CHUNK_BYTES)), self._loop)
+        reading = self._read_chunk(next(self._streams), min(remaining_bytes, wire.CHUNK_BYTES))
+        return asyncio.run_coroutine_threadsafe(reading, self._loop)
 
-    async def _read_chunk(self, byte_count: int) -> bytes:
+    async def _read_chunk(self, stream: asyncio.Future[StreamReader], byte_count: int) -> bytes:
         parts = []
         try:
             while byte_count:
                 async with asyncio.timeout(self._timeout_seconds):
-                    parts.append(await self._stream.read(byte_count))
+                    parts.append(await (await stream).read(byte_count))
                 if not parts[-1]:
                     raise EOFError(f"{byte_count} bytes are missing")
                 byte_count -= len(parts[-1])
@@ -67,16 +74,19 @@ class PeerRoutes:
     def __init__(self, local: LocalArchive, config: HistoryConfig) -> None:
         self.upload_count = 0
         """The number of uploads in progress."""
+        self._striped_uploads = StripedUploads()
         self._local = local
         self._index = local.index
         self._config = config
 
     def get_routes(self) -> list[web.RouteDef]:
         version, digest = "{version:[0-9]{1,12}}", f"{{digest:{DIGEST_PATTERN}}}"
+        upload_id, stripe = "{upload_id:[0-9a-f]{32}}", f"{{index:[1-{wire.STRIPE_COUNT - 1}]}}"
         return [
             web.get(f"{wire.ROUTE_PREFIX}/state", self._serve_state),
             web.post(f"{wire.ROUTE_PREFIX}/inventory/{{process_id:[0-9a-f]{{32}}}}", self._serve_inventory),
             web.post(f"{wire.ROUTE_PREFIX}/{{kind:blobs|documents}}", self._require_cluster(self._receive_blobs)),
+            web.post(f"{wire.ROUTE_PREFIX}/stripes/{upload_id}/{stripe}", self._require_cluster(self._receive_stripe)),
             web.get(f"{wire.ROUTE_PREFIX}/blobs/{digest}", self._require_cluster(self._serve_blob)),
             web.get(f"{wire.ROUTE_PREFIX}/pages/{version}", self._require_cluster(self._serve_page)),
             web.get(f"{wire.ROUTE_PREFIX}/entries/{version}/{digest}", self._require_cluster(self._serve_entry)),
@@ -108,8 +118,18 @@ class PeerRoutes:
     async def _serve_inventory(self, request: web.Request) -> web.Response:
         return _build_response(await self._local.take_inventory(request.match_info["process_id"]))
 
+    async def _receive_stripe(self, request: web.Request) -> web.Response:
+        upload_id, index = request.match_info["upload_id"], int(request.match_info["index"])
+        await self._striped_uploads.lend_stripe(
+            upload_id, index, request.content, self._config.transfer_timeout_seconds
+        )
+        return web.Response()
+
     async def _receive_blobs(self, request: web.Request) -> web.Response:
-        reader = _UploadReader(request.content, self._config.transfer_timeout_seconds)
+        with self._striped_uploads.open_upload(request.query.get(wire.UPLOAD_PARAMETER), request.content) as streams:
+            return await self._store_upload(request, _UploadReader(streams, self._config.transfer_timeout_seconds))
+
+    async def _store_upload(self, request: web.Request, reader: _UploadReader) -> web.Response:
         self.upload_count += 1
         try:
             sizes = await reader.read_manifest()

@@ -21,6 +21,11 @@ MAX_ENTRY_PAGE_BYTES = 4 * 2**20
 
 UploadManifest = Annotated[dict[Digest, Annotated[int, Meta(ge=0, le=MAX_BLOB_BYTES)]], Meta(max_length=8192)]
 """Blob sizes by digest. An upload is a 4-byte big-endian length, the manifest, then the blobs in its order."""
+STRIPE_COUNT = 8
+MIN_STRIPED_BYTES = 16 * 2**20
+UPLOAD_PARAMETER = "upload"
+"""The random id of a striped upload, whose requests each carry every `STRIPE_COUNT`-th chunk. The first also has the
+manifest, and gets the answer."""
 MANIFEST_LENGTH_BYTES = 4
 MAX_MANIFEST_BYTES = 2**20
 
