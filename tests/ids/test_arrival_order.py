@@ -9,11 +9,11 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.formats.codec import decode_value, encode_value
-from detnewton.id_optimizer.sums import IdSumAccumulator, SumRemainders, add_id_sums
+from detnewton.id_optimizer.sums import SumRemainders, add_id_sums
 from detnewton.id_optimizer.task import build_id_task
 from detnewton.id_optimizer.update import apply_id_round
 from detnewton.id_optimizer.worker_step import IdWorkerStep
-from detnewton.nodes.relay.aggregation import AnswerGroup, WorkerAnswer, combine_answers
+from detnewton.nodes.relay.site_sum import AnswerGroup, SiteSum, WorkerAnswer, combine_answers
 from detnewton.optimizer.responses import RoundInputs
 from detnewton.training.retrain.collector import Collector
 from detnewton.training.retrain.messages import Part, Submission
@@ -42,10 +42,10 @@ def collect_answers(state, answers, seed):
     collector, generator = Collector(request, None, WORKER_COUNT), np.random.default_rng(seed)
     bounds = np.sort(generator.choice(np.arange(1, WORKER_COUNT), RELAY_COUNT - 1, replace=False))
     for group in np.split(generator.permutation(WORKER_COUNT), bounds):
-        accumulator = IdSumAccumulator()
+        site_sum = SiteSum()
         for index in group:
-            accumulator.add_part(answers[index].key, answers[index].id_sums)
-        message = encode_value(combine_answers(request.tag, AnswerGroup([answers[i] for i in group], accumulator)))
+            site_sum.add_answer(answers[index])
+        message = encode_value(combine_answers(request.tag, AnswerGroup([answers[i] for i in group], site_sum)))
         assert not any(collector.add_submission(decode_value(message, Submission), lambda *_: ("site", 1.0)))
     responses, _ = collector.select_parts()
     return RoundInputs(responses, {}, [], {}, ROW_COUNT, float(ROW_COUNT)), collector.add_up_id_sums()

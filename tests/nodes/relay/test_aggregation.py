@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from detnewton.formats.codec import encode_value
 from detnewton.formats.splits import SplitSummary
-from detnewton.nodes.relay.aggregation import AnswerGroup, RoundAggregator, WorkerAnswer, combine_answers
+from detnewton.nodes.relay.aggregation import RoundAggregator
+from detnewton.nodes.relay.site_sum import WorkerAnswer, combine_answers
 from detnewton.nodes.transport.frames import compute_upstream_limit
 from detnewton.training.retrain.messages import Part, RejectionReason
 from tests.network_faults.harness import build_contribution, build_request
@@ -36,10 +37,29 @@ def take_workers(aggregator, now=100):
     return [sorted(answer.contribution.worker for answer in group.answers) for group in aggregator.take_due_groups(now)]
 
 
+def take_submissions(aggregator):
+    for site_sum, answer in aggregator.take_additions():
+        site_sum.add_answer(answer)
+    return [combine_answers(REQUEST.tag, group) for group in aggregator.take_due_groups(100)]
+
+
+def sum_answers(answers):
+    aggregator = create_aggregator(answer.contribution.worker for answer in answers)
+    for answer in answers:
+        aggregator.add_answer(answer, now=0)
+    [submission] = take_submissions(aggregator)
+    return submission.hessian
+
+
 def test_sum_is_float64_and_independent_of_arrival_order():
     answers = [build_answer("a", 2.0**40), build_answer("b", 1.0), build_answer("c", 2.0**-20)]
-    forward, backward = (combine_answers(REQUEST.tag, AnswerGroup(order)).hessian for order in (answers, answers[::-1]))
-    assert forward.tolist() == backward.tolist() == [2.0**40 + 1] * 3
+    assert sum_answers(answers).tolist() == sum_answers(answers[::-1]).tolist() == [2.0**40 + 1] * 3
+
+
+@pytest.mark.parametrize("max_byte_count", [0, 30])
+def test_long_hessians_are_added_as_they_arrive(monkeypatch, max_byte_count):
+    monkeypatch.setattr("detnewton.nodes.relay.site_sum._MAX_PENDING_HESSIAN_BYTES", max_byte_count)
+    assert sum_answers([build_answer(name, 10.0**index) for index, name in enumerate("abcd")]).tolist() == [1111] * 3
 
 
 def test_flush_is_immediate_once_every_allocation_is_answered():
@@ -125,9 +145,10 @@ def test_large_parts_are_divided_among_submissions_within_the_message_limit(valu
     names, summary = [f"worker-{index:02}" for index in range(40)], SplitSummary("0" * 2000, 1, 1.0, 1, 1.0, 1.0, 1.0)
     part = Part(list(range(1000)), summaries=dict.fromkeys(range(1000), summary))
     aggregator = create_aggregator(names)
-    for name in names:
-        aggregator.add_answer(build_answer(name, value)._replace(part=part), now=0)
-    submissions = [combine_answers(REQUEST.tag, group) for group in aggregator.take_due_groups(100)]
+    for index, name in enumerate(names):
+        own_part = replace(part, splits=[1000 * index + split for split in part.splits])
+        aggregator.add_answer(build_answer(name, value)._replace(part=own_part), now=0)
+    submissions = take_submissions(aggregator)
     assert max(len(encode_value(item)) for item in submissions) < compute_upstream_limit(REQUEST.dimension, 1)
     assert [item.worker for submission in submissions for item in submission.contributions] == names
     assert value is None or sum(submission.hessian for submission in submissions).tolist() == [40.0] * 3

@@ -8,9 +8,10 @@ from msgspec.structs import replace
 
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.id_optimizer.state import IdLayout
-from detnewton.id_optimizer.sums import IdSumAccumulator, IdSums
+from detnewton.id_optimizer.sums import IdSums
 from detnewton.id_optimizer.task import IdTask
-from detnewton.nodes.relay.aggregation import AnswerGroup, RoundAggregator, WorkerAnswer, combine_answers
+from detnewton.nodes.relay.aggregation import RoundAggregator
+from detnewton.nodes.relay.site_sum import AnswerGroup, SiteSum, WorkerAnswer, combine_answers
 from detnewton.numerics.ids.sparse_vectors import SparseSum
 from detnewton.optimizer.task import RoundTask
 from detnewton.training.retrain.collector import Collector
@@ -83,8 +84,8 @@ def test_last_awaited_answer_does_not_wait_for_the_sum_that_is_being_sent():
 
 def test_answer_is_added_at_once_and_not_kept_in_its_batch():
     aggregator = create_aggregator([build_answer("a", 1, 0), build_answer("b", 1, 1)])
-    for accumulator, key, id_sums in aggregator.take_additions():
-        accumulator.add_part(key, id_sums)
+    for site_sum, answer in aggregator.take_additions():
+        site_sum.add_answer(answer)
     [group] = aggregator.take_due_groups(now=100)
     assert [answer.id_sums for answer in group.answers] == [None, None]
     assert combine_answers(REQUEST.tag, group).id_sums.gradients[0].decode_array().tolist() == [2, 2, 2]
@@ -102,12 +103,9 @@ def test_parts_that_exclude_each_other_enter_no_common_sum(worker, split_index):
 )
 def test_leader_admits_a_summed_supplement_of_other_splits(split_index, is_speculative, expected_reason):
     collector = Collector(REQUEST, None, split_count=2)
-    answers, accumulator = (
-        [build_answer("a", 1, 0), build_answer("a", 2, split_index, is_speculative)],
-        IdSumAccumulator(),
-    )
+    answers, site_sum = [build_answer("a", 1, 0), build_answer("a", 2, split_index, is_speculative)], SiteSum()
     for answer in answers:
-        accumulator.add_part(answer.key, answer.id_sums)
-    submission = combine_answers(REQUEST.tag, AnswerGroup(answers, accumulator))
+        site_sum.add_answer(answer)
+    submission = combine_answers(REQUEST.tag, AnswerGroup(answers, site_sum))
     assert collector.add_submission(submission, lambda _worker, _part: ("east", 1.0)) == [expected_reason] * 2
     assert collector.is_covered.tolist() == [expected_reason is None] * 2

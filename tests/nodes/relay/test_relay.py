@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from detnewton.formats.settings import Curvature
+from detnewton.optimizer.task import count_hessian_values
 from detnewton.training.retrain.messages import Rejection, RejectionReason, Submission
 from detnewton.training.retrain.replay import verify_record
 from detnewton.training.scheduler.messages import WorkerProgress
@@ -39,8 +40,11 @@ async def test_straggler_does_not_hold_the_other_replies(network, hessian):
     await wait_until_async(lambda: len(replica.get_messages(Submission)) == 2)
 
 
-async def test_overlapping_sum_is_formed_again_without_the_rejected_worker(network):
-    replica, workers = await start_site(network, build_request(is_pooled=True))
+@pytest.mark.parametrize("dimension", [3, 600], ids=["retained", "pulled_again"])
+async def test_overlapping_sum_is_formed_again_without_the_rejected_worker(network, monkeypatch, dimension):
+    for name in ("_MIN_QUIET_SECONDS", "_MAX_QUIET_SECONDS", "_MIN_DELAY_SECONDS"):
+        monkeypatch.setattr(f"detnewton.nodes.relay.aggregation.{name}", 3600)  # Only a complete sum is sent.
+    replica, workers = await start_site(network, build_request(dimension=dimension, is_pooled=True))
 
     def reject_sums_with_b(submission):
         reasons = {"a": "overlapping_sum", "b": "duplicate_shard", "c": "overlapping_sum"}
@@ -53,7 +57,7 @@ async def test_overlapping_sum_is_formed_again_without_the_rejected_worker(netwo
 
     replica.handle = reject_sums_with_b
     for index, worker in enumerate(workers):
-        worker.submit(np.full(6, 10.0**index))
+        worker.submit(np.full(count_hessian_values(dimension), 10.0**index))
 
     await wait_until_async(lambda: len(get_sums(replica)) == 2 and workers[1].rejections)
     assert get_sums(replica) == [("abc", 111), ("ac", 101)]

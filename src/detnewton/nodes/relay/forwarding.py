@@ -4,9 +4,9 @@ import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.formats.codec import encode_value
-from detnewton.nodes.relay.aggregation import Addition, AnswerGroup, RoundAggregator, WorkerAnswer, combine_answers
+from detnewton.nodes.relay.aggregation import Addition, RoundAggregator
+from detnewton.nodes.relay.site_sum import AnswerGroup, WorkerAnswer, combine_answers
 from detnewton.nodes.transport.answers import AnswerIntake
 from detnewton.nodes.transport.puller import process_bytes
 from detnewton.nodes.transport.uplink import Uplink
@@ -47,13 +47,13 @@ class RoundForwarder:
         self._uplink.outbox.repeat_offers()
 
     def add_answer(self, answer: WorkerAnswer) -> RejectionReason | None:
-        """An answer's budget is returned once its id sums are added. If they are forwarded alone, at the reply."""
+        """An answer's budget is returned once its sums are added. If they are forwarded alone, at the reply."""
         if self.holds_part(answer.key):
             self._intake.release_part(self.tag, answer.key)
             return None
         reason = self.aggregator.add_answer(answer, time.monotonic())
         self._enqueue_additions()
-        if not answer.id_sums:
+        if not answer.count_sum_bytes():
             self._intake.release_part(self.tag, answer.key)
         return reason
 
@@ -79,7 +79,7 @@ class RoundForwarder:
         if self.get_flush_time() > (now := time.monotonic()):
             return
         for group in self.aggregator.take_due_groups(now):
-            if group.accumulator or (len(group.answers) > 1 and group.answers[0].hessian is not None):
+            if group.site_sum:
                 self._closing_answers.update((answer.key, answer) for answer in group.answers)
                 self._enqueue_work(partial(self._send_sum, group))
             else:
@@ -104,22 +104,24 @@ class RoundForwarder:
 
     def _enqueue_additions(self) -> None:
         for addition in self.aggregator.take_additions():
-            self._enqueue_work(partial(self._add_id_sums, addition))
+            self._enqueue_work(partial(self._add_to_sum, addition))
 
-    async def _add_id_sums(self, addition: Addition) -> None:
+    async def _add_to_sum(self, addition: Addition) -> None:
         if not self.is_closed:
-            accumulator, key, id_sums = addition
-            await process_bytes(id_sums.count_bytes(), accumulator.add_part, key, id_sums)
-            self._intake.release_part(self.tag, key)
+            site_sum, answer = addition
+            await process_bytes(answer.count_sum_bytes(), site_sum.add_answer, answer)
+            self._intake.release_part(self.tag, answer.key)
 
     def _send_group(self, group: AnswerGroup) -> None:
         self._uplink.send_message(combine_answers(self.tag, group))
         for answer in group.answers:
-            if answer.id_sums and not self.holds_part(answer.key):
+            if answer.count_sum_bytes() and not self.holds_part(answer.key):
                 self._intake.release_part(self.tag, answer.key)
 
     async def _send_sum(self, group: AnswerGroup) -> None:
-        submission = None if self.is_closed else await run_in_daemon_thread(combine_answers, self.tag, group)
+        assert group.site_sum is not None
+        byte_count = group.site_sum.added_byte_count
+        submission = None if self.is_closed else await process_bytes(byte_count, combine_answers, self.tag, group)
         for answer in group.answers:
             self._closing_answers.pop(answer.key, None)
         if submission is not None and not self.is_closed:

@@ -12,8 +12,9 @@ import msgspec
 from detnewton.concurrency.resources import count_cores
 from detnewton.config.consensus import compute_majority
 from detnewton.formats.codec import encode_value
-from detnewton.nodes.relay.aggregation import RoundAggregator, WorkerAnswer
+from detnewton.nodes.relay.aggregation import RoundAggregator
 from detnewton.nodes.relay.forwarding import RoundForwarder, SumWork
+from detnewton.nodes.relay.site_sum import WorkerAnswer
 from detnewton.nodes.transport.channel import Heartbeat
 from detnewton.nodes.transport.dialer import RELAY_HEARTBEAT
 from detnewton.nodes.transport.frames import (
