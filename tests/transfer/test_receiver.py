@@ -15,7 +15,7 @@ class ScriptedPeer:
         self.bytes_per_second = bytes_per_second
         self.is_open = True
         self.is_requested = False
-        self.arrived_byte_count = self.request_count = self.reset_count = 0
+        self.arrived_byte_count = self.contact_count = self.request_count = self.reset_count = 0
 
     def request_chunks(self, _pull):
         assert not self.is_requested, "chunks were requested twice"
@@ -100,6 +100,18 @@ def test_timeout_grows_with_the_time_that_the_transfer_has_taken(receiving_secon
     pull.peer.bytes_per_second = 100
     simulation.advance_clock(STEP_SECONDS)
     assert pull.state is PullState.RECEIVING
+
+
+@pytest.mark.parametrize(("is_running", "reset_count"), [(True, 1), (False, 0)])
+def test_connections_are_replaced_before_the_timeout_only_if_the_sender_runs(is_running, reset_count):
+    simulation = Simulation(10**6)
+    pull = simulation.add_pull(10**6, 100)
+    simulation.advance_clock(20)
+    pull.peer.bytes_per_second = 0
+    for _ in range(8):
+        pull.peer.contact_count += is_running
+        simulation.advance_clock(STEP_SECONDS)
+    assert (pull.state, pull.peer.reset_count) == (PullState.RECEIVING, reset_count)
 
 
 def test_stalled_payload_yields_its_memory_and_stays_stalled_until_bytes_arrive():

@@ -49,6 +49,8 @@ class Peer(Protocol):
     is_open: bool
     arrived_byte_count: int
     """It includes incomplete chunks, so that a slow link shows progress."""
+    contact_count: int
+    """It rises whenever the sender's other messages arrive."""
 
     def request_chunks(self, pull: "Pull") -> None:
         """Ask for the missing chunks, and pass each that arrives to `pull`."""
@@ -85,6 +87,10 @@ class Pull:
     stall_deadline: float = math.inf
     arrived_byte_count: int = 0
     """`Peer.arrived_byte_count` at the last check."""
+    contact_count: int = 0
+    """`Peer.contact_count` at the last check."""
+    reset_deadline: float = math.inf
+    """Set at the first message that the sender delivers without a chunk."""
     samples: deque[tuple[float, int]] = field(default_factory=deque)
     """Times and `arrived_byte_count` of the last `RATE_WINDOW_SECONDS`, from the first byte on."""
 
@@ -166,7 +172,8 @@ class PayloadReceiver:
         `now` must not advance while the caller is paused.
         """
         timed_out_pulls = [pull for pull in self._active_pulls if self._check_progress(pull, now)]
-        for peer in dict.fromkeys(pull.peer for pull in timed_out_pulls):
+        blocked_pulls = [pull for pull in self._active_pulls if self._check_contact(pull, now)]
+        for peer in dict.fromkeys(pull.peer for pull in timed_out_pulls + blocked_pulls):
             peer.reset_connections()
         slow_pulls = self._find_slow_pulls(now)
         for pull in self._queued_pulls:
@@ -187,13 +194,31 @@ class PayloadReceiver:
         if not pull.peer.is_open:
             pull.state = PullState.STALLED
         elif has_advanced:
+            pull.reset_deadline, pull.contact_count = math.inf, pull.peer.contact_count
             pull.state = PullState.STALLED if pull.is_slow else PullState.RECEIVING
             timeout_seconds = base_seconds + pull.grace_seconds + now - pull.start_time
             pull.stall_deadline = now + min(timeout_seconds, _MAX_STALL_FACTOR * base_seconds)
         elif now >= pull.stall_deadline:
-            pull.state = PullState.STALLED
+            pull.state, pull.reset_deadline = PullState.STALLED, math.inf
             pull.stall_deadline = now + _FIRST_BYTE_FACTOR * base_seconds
             return True
+        return False
+
+    def _check_contact(self, pull: Pull, now: float) -> bool:
+        """Return whether the sender runs and is reachable, but its chunks do not arrive.
+
+        New connections then cost little, so they are tried before the pull times out and its part is sent again.
+        """
+        has_contact = pull.peer.contact_count > pull.contact_count
+        pull.contact_count = pull.peer.contact_count
+        if not has_contact:
+            return False
+        if now >= pull.reset_deadline:
+            pull.reset_deadline = now + _FIRST_BYTE_FACTOR * STALL_SECONDS * self.suspicion_factor
+            return True
+        if pull.reset_deadline == math.inf:
+            factor = 1 if pull.samples and pull.state is PullState.RECEIVING else _FIRST_BYTE_FACTOR
+            pull.reset_deadline = now + factor * STALL_SECONDS * self.suspicion_factor
         return False
 
     def _find_slow_pulls(self, now: float) -> list[Pull]:
@@ -270,5 +295,6 @@ class PayloadReceiver:
         pull.start_time = now
         pull.stall_deadline = now + _FIRST_BYTE_FACTOR * STALL_SECONDS * self.suspicion_factor + pull.grace_seconds
         pull.arrived_byte_count = pull.peer.arrived_byte_count
+        pull.reset_deadline = math.inf
         pull.samples.clear()
         pull.peer.request_chunks(pull)

@@ -116,6 +116,19 @@ async def test_upload_resumes_after_the_failure_of_a_connection(network, fault):
     assert replica.hub.get_byte_counts()[1] < 1.2 * hessian.nbytes
 
 
+async def test_idle_connection_that_has_stalled_takes_no_chunk_of_its_successor(network):
+    replica, worker, proxy = await start_upload_path(network, "direct", None, 200)
+    worker.submit(build_hessian(200))  # It is one chunk.
+    await wait_until_async(lambda: replica.get_messages(Submission))
+    proxy.stall_newest_connection()
+    replica.hub.set_request(request := build_request(2, dimension=200, is_pooled=True))
+    await worker.wait_for_request(request)
+
+    worker.submit(build_hessian(200))
+
+    await wait_until_async(lambda: len(replica.get_messages(Submission)) == 2, timeout_seconds=30)
+
+
 @pytest.mark.parametrize("cause", ["new_request", "end_of_retrain", "rejection"])
 async def test_abandoned_upload_is_cancelled_at_both_ends(network, cause):
     replica, worker, _ = await start_upload_path(network, "direct", 200_000, 3000)

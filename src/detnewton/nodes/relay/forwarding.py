@@ -87,7 +87,7 @@ class RoundForwarder:
 
     def send_status(self) -> None:
         parts = {part.key: part for part in self._list_held_parts()}
-        stalled_keys = []
+        stalled_keys = self._intake.list_failed_parts(self.tag)
         for part, _, is_stalled in self._intake.iterate_pulled_parts(self.tag):
             if is_stalled:
                 stalled_keys.append(part.key)

@@ -48,6 +48,8 @@ class _OfferState(enum.Enum):
     IDLE = enum.auto()
     """It is not pulled: another path may be delivering it, or its consumer has finished with it."""
     PULLING = enum.auto()
+    FAILED = enum.auto()
+    """Its pull has ended without the answer. It is pulled again when it is offered again."""
     DELIVERED = enum.auto()
     """The hub's listener has it, and it still holds its budget."""
 
@@ -58,7 +60,7 @@ class _Offer:
     connection: Connection
     state: _OfferState = _OfferState.IDLE
     pull: ObservedPull | None = None
-    """None in the state IDLE."""
+    """None in the states IDLE and FAILED."""
     open_parts: set[PartKey] = field(default_factory=set)
     """The parts of `pull` to which the leader has not replied."""
 
@@ -120,6 +122,12 @@ class AnswerIntake:
                 for part in offer.message.parts:
                     if part.key in offer.open_parts:
                         yield PulledPart(part, offer.connection, is_stalled)
+
+    def list_failed_parts(self, tag: RoundTag) -> list[PartKey]:
+        """Return the unanswered parts whose last pull has failed."""
+        state = self._rounds.get(tag, _RoundOffers(""))
+        offers = (offer for offer in state.offers.values() if offer.state is _OfferState.FAILED)
+        return [key for offer in offers for key in offer.open_parts - state.final_replies.keys()]
 
     def add_offer(self, connection: Connection, message: AnswerOffered, policy: DeliveryPolicy) -> None:
         """An offer that is repeated during its pull changes nothing, unless it comes over a better connection."""
@@ -201,6 +209,10 @@ class AnswerIntake:
         def start_delivery() -> None:
             start_task(self._deliver_offer(offer, pull))
 
+        def record_failure() -> None:
+            self._release_offer(offer)
+            offer.state = _OfferState.FAILED
+
         def report_slow_path() -> None:
             if pull.is_slow:
                 offer.connection.channel.send(encode_value(PathSlow()), PathSlow)
@@ -215,7 +227,7 @@ class AnswerIntake:
             self.compute_grace_seconds(message.tag),
             puller=self._puller,
             on_verified=start_delivery,
-            on_failure=lambda: self._release_offer(offer),
+            on_failure=record_failure,
             on_stall=report_slow_path,
             push_generation=push_generation,
         )

@@ -351,6 +351,7 @@ class MessageChannel(Generic[MessageT]):
 
     def _handle_arrival(self, byte_count: int) -> None:
         self._record_contact()
+        self.transfers.contact_count += 1
         if byte_count >= _TLS_RECORD_BYTES and not self._is_receipt_due:
             self._send_heartbeat()  # On a slow link, the first TLS record has used much of the sender's stall timeout.
         if byte_count > _MAX_CONTROL_FRAME_BYTES:  # A receipt is not answered by a receipt.

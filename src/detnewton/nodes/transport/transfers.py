@@ -97,6 +97,8 @@ class Transfers:
         """Called whenever bytes arrive on a data connection, or a chunk has been written to one."""
         self.is_open = True
         self.arrived_byte_count = 0
+        self.contact_count = 0
+        """The control connection increments it whenever bytes arrive there."""
         self.sent_byte_count = 0
         self.received_byte_count = 0
         """`sent_byte_count` and `received_byte_count` are those of whole chunks."""
@@ -192,12 +194,14 @@ class Transfers:
         self._queue.remove_request(payload_id)
         self._pushed_ids.discard(payload_id)
 
-    async def _send_chunks(self, websocket: WebSocket) -> None:
+    async def _send_chunks(self, websocket: WebSocket, generation: int) -> None:
+        """A connection of an earlier generation must take no chunk, because nobody would request that again."""
         with contextlib.suppress(OSError, RuntimeError):  # uvloop raises RuntimeError for a closed transport.
-            while True:
-                while (item := self._queue.take_chunk()) is None:
+            while generation == self.generation:
+                if (item := self._queue.take_chunk()) is None:
                     self._has_chunks.clear()
                     await self._has_chunks.wait()
+                    continue
                 payload, index = item
                 frame = encode_value(
                     PayloadChunk(payload.id, index, payload.id in self._pushed_ids, payload.read_chunk(index))
@@ -267,7 +271,7 @@ class Transfers:
         try:
             observe_arrivals(transport, self._record_arrival)
             _configure_socket(transport)
-            await run_until_first_exit(self._send_chunks(websocket), self._receive_chunks(websocket))
+            await run_until_first_exit(self._send_chunks(websocket, generation), self._receive_chunks(websocket))
         finally:
             if generation == self.generation:
                 self.reset_connections()
