@@ -31,7 +31,6 @@ from detnewton.optimizer.task import RoundTask, Term
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
 from detnewton.security.credentials import load_worker_credentials
 from detnewton.security.http import create_session
-from detnewton.training.retrain.messages import ListingReport
 from detnewton.training.scheduler.messages import FileInventory, Inventory, ShardFingerprints, SnapshotFingerprints
 
 SHARED_ROW_COUNT = 12_000
@@ -93,19 +92,6 @@ def fingerprint_holding(file_inventory):
         fingerprint = PAGED_PREFIX + format_fingerprint(file.byte_count, "0" * 16)
         shards.setdefault(file.shard, ShardFingerprints({})).files[file.path] = fingerprint
     return SnapshotFingerprints(file_inventory.digest, file_inventory.digest, shards)
-
-
-def answer_listing_request(request, assignment, workload, send_message):
-    """Report each snapshot as unchanged, after the time that its listing would take. No benchmark changes one."""
-    if request.marker_query:
-        votes = dict.fromkeys(request.marker_query.sampled_paths, True)
-        report = ListingReport(request.worker, request.check_id, "", request.site, None, votes)
-        asyncio.get_running_loop().call_soon(send_message, report)
-    for count, snapshot in enumerate(request.snapshots, 1):
-        digests = assignment.change_digests[assignment.snapshots.index(snapshot)]
-        report = ListingReport(request.worker, request.check_id, snapshot, request.site, digests)
-        seconds = count * workload.file_count * LISTING_SECONDS
-        asyncio.get_running_loop().call_later(seconds, send_message, report)
 
 
 class SharedRows:
@@ -209,12 +195,7 @@ class TimedEngine:
 
 class LightWorker:
     def __init__(self, name, index, workload, rows):
-        self.uplink = Uplink(
-            self,
-            on_listing_request=lambda request: answer_listing_request(
-                request, self._session.assignment, workload, self.uplink.send_message
-            ),
-        )
+        self.uplink = Uplink(self)
         self._name = name
         self._feature_names = workload.feature_names
         self._file_inventory = workload.build_holding(index)

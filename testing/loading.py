@@ -55,6 +55,7 @@ def load_shard(
     max_chunk_bytes=10**9,
     memory=None,
     encoding=None,
+    keeps_row_groups=False,
 ):
     """Load every part of every file of `shard`, with the features of `encoding`, or else of its first file."""
     files, settings = find_shard_files(str(directory), shard), settings or DataSettings()
@@ -65,7 +66,7 @@ def load_shard(
         entry = FileEntry(0, shard, file.path.rpartition("/")[2], file.size, file.format is FileFormat.PARQUET)
         for part in range(part_count):
             reader = SplitReader(
-                SplitSource(Split(entry, part, part_count), (file,), "", 0, False),
+                SplitSource(Split(entry, part, part_count, (), keeps_row_groups), (file,), "", 0, False),
                 settings,
                 loaded.feature_names,
                 encoding,

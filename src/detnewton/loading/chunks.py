@@ -10,7 +10,7 @@ import numpy as np
 import xxhash
 
 from detnewton.formats.conventions import Convention
-from detnewton.formats.splits import SplitSize, SplitSummary
+from detnewton.formats.splits import EncodingEvidence, SplitSize, SplitSummary
 from detnewton.loading.column_plans import ColumnPlan
 from detnewton.model.id_types import StoredIdColumn
 from detnewton.numerics.ids.block import IdBlock
@@ -20,6 +20,7 @@ from detnewton.numerics.sampling import sample_rows
 from detnewton.numerics.split_rows import SegmentColumn, SplitRows
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.objective.corrections import Correction
+from detnewton.objective.encoding_reuse import merge_evidence
 from detnewton.readers import cells
 from detnewton.readers.errors import translate_read_errors
 from detnewton.readers.roles import RoleReader
@@ -172,6 +173,7 @@ class ChunkSummary:
     gate_hash: int = 0
     """Of the segment columns and the corrections, which `SplitSummary.content_hash` omits."""
     uncovered_id_columns: frozenset[StoredIdColumn] = frozenset()
+    encoding_evidence: EncodingEvidence | None = field(default=None, compare=False)
 
 
 def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
@@ -191,6 +193,9 @@ def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
         conventions=tuple(sorted(frozenset().union(*(chunk.conventions for chunk in chunks)))),
         has_impression_counts=any(chunk.has_impression_counts for chunk in chunks),
         uncovered_id_columns=tuple(sorted(frozenset().union(*(chunk.uncovered_id_columns for chunk in chunks)))),
+        encoding_evidence=merge_evidence(
+            [chunk.encoding_evidence for chunk in chunks], [chunk.training_row_count for chunk in chunks]
+        ),
     )
 
 

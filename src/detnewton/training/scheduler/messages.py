@@ -165,6 +165,8 @@ class SplitFailure(msgspec.Struct, frozen=True, kw_only=True):
     """True for invalid content, and False for a cause that may pass."""
     is_shard_invalid: bool = False
     """The input error applies to every split of the shard."""
+    lacks_indicator: bool = False
+    """The input error is a `MissingIndicatorError`, which another encoding avoids."""
     required_memory_limit: int = 0
     """If positive, the input error applies only to the workers whose `Inventory.memory_limit` is lower."""
     size: SplitSize = SplitSize()
@@ -219,4 +221,6 @@ def compute_split_key(snapshot: str, split: Split) -> int:
     """Return a name for `split` that is the same in every retrain and under every leader, until a file is replaced."""
     # Only a file in the root is verified against `FileEntry.fingerprint`, and only such a file has a version.
     files = [(*file.identity, file.version and file.fingerprint) for file in split.files]
-    return xxhash.xxh3_64_intdigest(encode_value((snapshot, files, split.part, split.part_count)))
+    return xxhash.xxh3_64_intdigest(
+        encode_value((snapshot, files, split.part, split.part_count, split.keeps_row_groups))
+    )
