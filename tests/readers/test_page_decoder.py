@@ -143,6 +143,16 @@ def test_nulls_and_nans_get_the_origin_and_an_indicator(tmp_path, monkeypatch, s
         assert_allclose(loaded.features[:, 2 * index], np.nan_to_num(cells[:, index], nan=origins[index]), atol=1e-9)
 
 
+def test_roles_are_decoded_without_arrow(tmp_path, monkeypatch):
+    rows = np.arange(3000)
+    table = pa.table({"x": rows, "Label": rows % 3 == 0, "w": (rows % 5).astype(np.uint8), "o": rows / 7})
+    pq.write_table(table, tmp_path / "shard.parquet", 100)
+    monkeypatch.delattr("detnewton.readers.tables.get_mapped_column")
+    loaded = load_shard(tmp_path, settings=DataSettings(weight="w", offset="o", holdout_fraction=0), part_count=2)
+    for role, name in ("labels", "Label"), ("weights", "w"), ("offsets", "o"):
+        assert_array_equal(loaded.get_column(role), table[name])
+
+
 def test_null_is_accepted_only_in_a_row_that_the_filter_omits(tmp_path, monkeypatch):
     rows = np.arange(3000)
     table = pa.table({"x": pa.array(rows + 1, mask=rows % 7 == 0), "day": rows % 7, "label": rows % 2})

@@ -5,13 +5,16 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
+from functools import partial
 
 import numpy as np
+import pyarrow as pa
 import xxhash
 
 from detnewton.formats.conventions import Convention
 from detnewton.formats.splits import EncodingEvidence, SplitSize, SplitSummary
 from detnewton.loading.column_plans import ColumnPlan
+from detnewton.model.arrow_arrays import convert_to_arrow
 from detnewton.model.id_types import StoredIdColumn
 from detnewton.numerics.ids.block import IdBlock
 from detnewton.numerics.layout import SLOT_BYTES
@@ -79,8 +82,17 @@ class Segment:
         """Return the labels, the weights, the offsets, which rows are held out, and which are selected."""
         self.span.retain_rows(self.rows)
         with translate_read_errors(self.context):
-            roles = self.roles.read_columns(self.span)
+            roles = self.roles.read_columns(replace(self.span, read_columns=partial(map, self._read_role_column)))
             return *roles, self.sample_holdout() & self.is_selected, self.is_selected
+
+    def _read_role_column(self, name: str) -> pa.ChunkedArray:
+        """Arrow reads a column with a null or a NaN too, because the error must say which it is."""
+        if self.span.pages and name in self.plan.flat_roles:
+            stored_name, dtype = self.plan.flat_roles[name]
+            for _, values in self.span.pages.decode_columns([stored_name], self.rows, dtype):
+                if not np.isnan(values).any():
+                    return pa.chunked_array([convert_to_arrow(values.copy())])
+        return next(self.span.read_columns([name]))
 
     def sample_holdout(self) -> np.ndarray:
         return sample_rows(self.rows.start, len(self.rows), self.holdout_fraction, self.holdout_seed)

@@ -55,6 +55,8 @@ class ColumnPlan:
     allows_missing: bool
     flat_names: list[str | None]
     """For each feature, the stored numeric column whose values it has, if the page decoder knows its type."""
+    flat_roles: dict[str, tuple[str, np.dtype]]
+    """Likewise for the label, the weight and the offset: the stored name, and the float type that Arrow would give."""
     vector_elements: dict[str, np.ndarray]
     """By stored vector column: a row for each numeric feature, with its index and the index of its element."""
     indicator_indexes: np.ndarray
@@ -144,9 +146,9 @@ def _plan_indicators(indexes: dict[str, int], encoding: Encoding | None) -> tupl
 
 
 def _count_vector_bytes(table: TableFile, name: str) -> int:
-    """Return the memory of one decoded vector. All of its elements are decoded, and a sparse one has indices too."""
+    """Return the memory of one decoded vector. All of its elements are decoded, and Spark's have 2-byte indices too."""
     data_type = table.vector_types[name]
-    element_bytes = 12 if pa.types.is_struct(data_type) else 4 if data_type.value_type == pa.float32() else 8
+    element_bytes = 10 if pa.types.is_struct(data_type) else 4 if data_type.value_type == pa.float32() else 8
     return element_bytes * table.vector_lengths[name]
 
 
@@ -220,6 +222,11 @@ def _plan_columns(
         indexes=indexes,
         absent_indexes=absent_indexes,
         flat_names=list(map(flat_names.get, range(len(feature_names)))),
+        flat_roles={
+            name: (stored_name, np.dtype(np.float32 if types[stored_name] in _EXACT_TYPES else np.float64))
+            for name in get_role_columns(settings)
+            if types.get(stored_name := table.resolve_name(name)) in FLAT_TYPES
+        },
         vector_elements=vector_elements,
         indicator_indexes=indicator_indexes,
         fill_values=fill_values,

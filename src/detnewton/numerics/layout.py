@@ -22,8 +22,8 @@ SKETCH_TAIL_SIZE = 4
 """The distinct values that a column sketch keeps at each end."""
 KERNEL_SIGNATURES = (
     ("load_columns", "lld?lBBlB"),
-    ("store_columns", "llB"),
     ("decode_list_pages", "llBlllhBB"),
+    ("store_columns", "llB"),
     ("decode_columns", "llllB"),
     ("accumulate_gradients", "llBdddddf"),
     ("accumulate_gradients", "llddddddf"),

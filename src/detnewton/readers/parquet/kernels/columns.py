@@ -50,7 +50,8 @@ def decode_column(
     value_type = max(value_type, find_narrowest_type(fill_values))
     for row in range(len(is_null)):
         is_null[row] = 0
-    k = first_row = null_count = 0
+    k = null_count = 0
+    first_row: int = np.int64(0)  # type: ignore[assignment]  # A literal would compile `_decode_chunk` twice.
     while k < len(jobs):
         job = jobs[k]
         value_type, chunk_null_count = _decode_chunk(job, workspace, target, first_row, value_type, fill_value, is_null)
