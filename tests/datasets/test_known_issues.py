@@ -30,7 +30,7 @@ def check_derived_window(root, names, expected_names):
     name, settings = expected_names[0], TrainingSettings(window=len(expected_names))
     spec = RetrainSpec(snapshot=name, manifest=[], settings=settings, snapshot_pattern=derive_pattern(name))
     with suppress(InputError):
-        window_names = [item.catalog.snapshot for item in list_window(SnapshotSettings(root=str(root)), spec).snapshots]
+        window_names = [item.snapshot for item in list_window(SnapshotSettings(root=str(root)), spec).snapshots]
         check_expectation(window_names == expected_names, window_names)
 
 
@@ -43,7 +43,7 @@ def test_window_has_the_repeated_hour_of_daylight_saving_time(tmp_path, head, ta
     def list_names(window_names, pattern):
         settings = TrainingSettings(window=len(window_names))
         spec = RetrainSpec(snapshot=window_names[0], manifest=[], settings=settings, snapshot_pattern=pattern)
-        return [item.catalog.snapshot for item in list_window(SnapshotSettings(root=str(tmp_path)), spec).snapshots]
+        return [item.snapshot for item in list_window(SnapshotSettings(root=str(tmp_path)), spec).snapshots]
 
     zoned_pattern = head.replace("2027-11-07", "%F") + "%H%{America/Los_Angeles}z" + tail
     for start, stop in combinations(range(len(names) + 1), 2):
@@ -99,7 +99,7 @@ def test_window_of_hours_without_a_key_needs_no_pattern(tmp_path, days):
     write_rows(tmp_path, *(f"{name}/{file}" for name in names for file in ("a.csv", "_SUCCESS")))
     spec = RetrainSpec(snapshot=names[-1], manifest=[], settings=TrainingSettings(window=3))
     snapshots = list_window(SnapshotSettings(root=str(tmp_path)), spec).snapshots
-    assert [item.catalog.snapshot for item in snapshots] == names[:-4:-1]
+    assert [item.snapshot for item in snapshots] == names[:-4:-1]
 
 
 @pytest.mark.parametrize(

@@ -244,6 +244,7 @@ def commit_round(draft: StateDraft, command: commands.CommitRound) -> None:
     draft.update_attempt(
         retrain.id, rounds=rounds[-MAX_RECORDED_ROUND_COUNT:], version=added.version, reason="queued", yielded_at=None
     )
+    draft.update_attempt(retrain.id, seal_digest=command.seal_digest)
     for other in draft.state.list_unfinished():
         if other.id != retrain.id and other.target == retrain.target and other.attempt.rounds:
             draft.restart_attempt(other.id)  # The version log holds one checkpoint for each target.

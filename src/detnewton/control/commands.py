@@ -130,6 +130,8 @@ class CommitRound(AttemptCommand, frozen=True):
     """Of the round's model."""
     previous_version: int | None = None
     """The `Attempt.version` that the round's runner started from or last saved."""
+    seal_digest: str = ""
+    """See `Attempt`."""
 
 
 class FailAttempt(AttemptCommand, frozen=True):

@@ -80,4 +80,4 @@ class StateDraft:
         """Replace the unfinished attempt by one that starts at round 1, and keeps its position in the queue."""
         number = self.state.retrains[retrain_id].attempt_count + 1
         self.update_retrain(retrain_id, attempt_count=number)
-        return self.update_attempt(retrain_id, number=number, rounds=[], version=None, **changes)
+        return self.update_attempt(retrain_id, number=number, rounds=[], version=None, seal_digest="", **changes)

@@ -6,22 +6,25 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 
 from detnewton.control.state import ClusterState, ModelRecord, Sampling, SnapshotRecord, TrainingRequest
 from detnewton.errors import InputError
-from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest
 from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
+from detnewton.formats.snapshot_manifest import SnapshotManifest
 from detnewton.formats.snapshot_pattern import is_wrapping, matches_pattern, parse_logical_time
 from detnewton.model import Model
 from detnewton.model.cell_text import fold_name
 from detnewton.validation.ledger import ValidationResult, has_content_key
 
 
-def _get_verdict(model: ModelRecord, catalog: Catalog, settings: TrainingSettings) -> ValidationResult | None:
+def _get_verdict(model: ModelRecord, catalog: SnapshotManifest, settings: TrainingSettings) -> ValidationResult | None:
     verdict = record.verdict if (record := model.snapshots.get(catalog.snapshot)) else None
     return verdict if verdict and verdict.applies_to(catalog, settings) else None
 
 
 def find_verdict(
-    model: ModelRecord, attempt_verdicts: Mapping[str, ValidationResult], settings: TrainingSettings, catalog: Catalog
+    model: ModelRecord,
+    attempt_verdicts: Mapping[str, ValidationResult],
+    settings: TrainingSettings,
+    catalog: SnapshotManifest,
 ) -> ValidationResult | None:
     """Return why a window skips `catalog` in advance. A recorded verdict counts only if its key covers the rows."""
     if (verdict := _get_verdict(model, catalog, settings)) and not verdict.is_failure and has_content_key(catalog):
@@ -31,7 +34,7 @@ def find_verdict(
 
 
 def find_failures(
-    model: ModelRecord, settings: TrainingSettings, catalogs: Iterable[Catalog]
+    model: ModelRecord, settings: TrainingSettings, catalogs: Iterable[SnapshotManifest]
 ) -> dict[str, ValidationResult]:
     """Return the verdicts of the snapshots whose own retrains failed on the same files and settings."""
     verdicts = {catalog.snapshot: _get_verdict(model, catalog, settings) for catalog in catalogs}

@@ -147,6 +147,8 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     reason: str = "queued"
     files: FileSet | None = None
     """None until the snapshot is complete."""
+    seal_digest: str = ""
+    """Of the stored manifests of `files`, on which each of `rounds` depends. Empty before the first round."""
     reserved_columns: tuple[str, ...] = ()
     """The other labels, and an offset that the model does not inherit, when the files were fixed."""
     verdicts: dict[str, ValidationResult] = {}

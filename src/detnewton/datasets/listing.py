@@ -156,7 +156,8 @@ def compute_listing_digest(entries: Iterable[FileEntry]) -> str:
 
 def compute_change_digest(entries: Iterable[FileEntry]) -> str:
     """Return a digest that also differs for local copies or replacements that keep the modification times."""
-    return xxhash.xxh3_128_hexdigest(encode_array(entry.identity for entry in sorted(entries, key=attrgetter("path"))))
+    fields = attrgetter("path", "byte_count", "version", "change_time_ns")
+    return xxhash.xxh3_128_hexdigest(encode_array(map(fields, sorted(entries, key=attrgetter("path")))))
 
 
 def compute_site_digests(

@@ -2,13 +2,14 @@
 
 import codecs
 import math
-import re
-from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
+from typing import NamedTuple
 
 import msgspec
+import pyarrow as pa
+import pyarrow.compute as pc
 
 from detnewton.datasets.fingerprint import (
     FULL_PARQUET_HASH_BYTES,
@@ -32,14 +33,16 @@ from detnewton.readers.tables import count_rows, is_empty_file
 
 _FORMAT_VERSION = 4
 """Version 2 adds `StoredManifestEntry.files`. In 3, each of those covers every byte. 4 adds paged ones and `blocks`."""
-_FILE_FINGERPRINT = re.compile(r"[0-9]{1,19}(:[0-9a-f]+)+|paged:[0-9]{1,19}:[0-9a-f]{16}")
-_BLOCK_LIST = re.compile(BLOCK_LIST_PATTERN)
+_FINGERPRINT_PATTERN = r"[0-9]{1,19}(:[0-9a-f]+)+|paged:[0-9]{1,19}:[0-9a-f]{16}"
+_PLAIN_NAME_PATTERN = r"[0-9A-Za-z][0-9A-Za-z_=.+-]{0,199}"
+"""Names that are valid for a shard. `validate_name` judges the others."""
+_DECODED_BATCH_SIZE = 4096
 _REMOTE_THREAD_COUNT = 32
 _LOCAL_THREAD_COUNT = 8
 _SMALL_FILE_BYTES = 2 * 2**20
 
 
-class StoredManifestEntry(ManifestEntry, frozen=True, kw_only=True):
+class StoredManifestEntry(ManifestEntry, frozen=True, kw_only=True, gc=False):
     """Only `_manifest.json` names files, because a sent manifest is kept in the replicated store."""
 
     files: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
@@ -70,7 +73,6 @@ class _SampledManifestEntry(StoredManifestEntry, frozen=True, kw_only=True):
 
 
 _ENTRY_TYPES = {1: _SampledManifestEntry, 2: _SampledManifestEntry, 3: StoredManifestEntry, 4: BlockManifestEntry}
-_PLAIN_ENTRY_DECODER = msgspec.json.Decoder(ManifestEntry)
 
 
 class _VersionHeader(msgspec.Struct):
@@ -83,7 +85,7 @@ class _VersionHeader(msgspec.Struct):
 
 class _StoredManifest(_VersionHeader, forbid_unknown_fields=True):
     shards: list[msgspec.Raw]
-    """Decoded one by one, because a single call would hold the GIL for all of them."""
+    """Decoded in batches, because a single call would hold the GIL for all of them."""
     weight: str | None = None
     """The column that the weight sums were computed from."""
     time: int | str | msgspec.UnsetType = msgspec.UNSET
@@ -128,14 +130,11 @@ def _build_stored_entry(shard: str, files: list[DataFile], directory: str, setti
     return BlockManifestEntry(**fields, files=fingerprints, blocks=block_lists or msgspec.UNSET)
 
 
-def separate_block_lists(entries: Iterable[ManifestEntry]) -> tuple[list[ManifestEntry], dict[str, str]]:
-    """Return `entries` without their block lists, and those lists by fingerprint."""
-    plain_entries, block_lists = [], dict[str, str]()
-    for entry in entries:
-        blocks = entry.blocks if isinstance(entry, BlockManifestEntry) else None
-        block_lists |= blocks or {}
-        plain_entries.append(msgspec.structs.replace(entry, blocks=msgspec.UNSET) if blocks else entry)
-    return plain_entries, block_lists
+class DecodedManifest(NamedTuple):
+    entries: list[ManifestEntry]
+    """Without their `blocks`."""
+    block_lists: dict[str, str]
+    """By fingerprint."""
 
 
 @dataclass(frozen=True)
@@ -144,19 +143,24 @@ class ManifestFile:
     content: bytes
 
     def has_other_weight(self, settings: DataSettings) -> bool:
-        with translate_read_errors(f"manifest {self.path}"):
-            return _decode_header(self.content).weight != settings.weight
+        return self._header.weight != settings.weight
 
     def decode_time(self) -> int | None:
         """Return the logical time that the manifest states, if any."""
+        time = self._header.time
         with translate_read_errors(f"manifest {self.path}"):
-            time = _decode_header(self.content).time
             return None if time is msgspec.UNSET else parse_time(str(time))
 
-    def decode_entries(self, settings: DataSettings | None) -> list[ManifestEntry]:
+    def decode_entries(self, settings: DataSettings | None) -> DecodedManifest:
         """Without `settings`, the weight sums may be those of any column."""
+        header = self._header
         with translate_read_errors(f"manifest {self.path}"):
-            return _decode_manifest(self.content, settings)
+            return _decode_manifest(header, settings)
+
+    @cached_property
+    def _header(self) -> _StoredManifest:
+        with translate_read_errors(f"manifest {self.path}"):
+            return _decode_header(self.content)
 
 
 def read_manifest_file(snapshot_uri: str) -> ManifestFile | None:
@@ -198,36 +202,68 @@ def _decode_header(content: bytes) -> _StoredManifest:
     return manifest
 
 
-def _decode_manifest(content: bytes, settings: DataSettings | None) -> list[ManifestEntry]:
-    manifest = _decode_header(content)
+def _decode_manifest(manifest: _StoredManifest, settings: DataSettings | None) -> DecodedManifest:
     if settings is not None and manifest.weight != settings.weight:
         raise InputError(f"it was written for weight={manifest.weight!r}, but the retrain uses {settings.weight!r}")
-    entries, decoder = {}, msgspec.json.Decoder(_ENTRY_TYPES[manifest.format_version])
-    for index, encoded in enumerate(manifest.shards):
-        try:
-            entry = decoder.decode(encoded)
-        except msgspec.DecodeError as error:
-            raise InputError(f"invalid JSON content in shards[{index}]: {error}") from error
-        validate_name("shard", entry.shard)
-        for path, fingerprint in (entry.files or {}).items():
-            if problem := _find_fingerprint_problem(entry, path, fingerprint):
-                raise InputError(f"shards[{index}]: the fingerprint of {path!r} {problem}")
-        entries[entry.shard] = _PLAIN_ENTRY_DECODER.decode(encoded) if entry.files is msgspec.UNSET else entry
-    if not entries or len(entries) < len(manifest.shards):
+    entries, block_lists = list[ManifestEntry](), dict[str, str]()
+    for start in range(0, len(manifest.shards), _DECODED_BATCH_SIZE):
+        batch = _decode_batch(manifest, start)
+        batch_block_lists: dict[str, str] = {}
+        for entry in batch:
+            if isinstance(entry, BlockManifestEntry) and entry.blocks:
+                batch_block_lists |= entry.blocks
+                msgspec.structs.force_setattr(entry, "blocks", msgspec.UNSET)  # Nothing else has this entry yet.
+        _validate_batch(batch, batch_block_lists, start)
+        entries += batch
+        block_lists |= batch_block_lists
+    if not entries or len({entry.shard for entry in entries}) < len(entries):
         raise InputError("`shards` must list at least one shard, and each shard only once")
-    return list(entries.values())
+    return DecodedManifest(entries, block_lists)
 
 
-def _find_fingerprint_problem(entry: StoredManifestEntry, path: str, fingerprint: str) -> str:
-    if not _FILE_FINGERPRINT.fullmatch(fingerprint):
-        return f"is not BYTES:HASH or paged:BYTES:HASH, but {fingerprint!r}"
-    block_list = (entry.blocks or {}).get(fingerprint, "") if isinstance(entry, BlockManifestEntry) else ""
-    is_large = fingerprint.startswith(PAGED_PREFIX) and get_byte_count(fingerprint) > MAX_SINGLE_BLOCK_BYTES
+def _decode_batch(manifest: _StoredManifest, start: int) -> list[StoredManifestEntry]:
+    decoder, entries = msgspec.json.Decoder(_ENTRY_TYPES[manifest.format_version]), list[StoredManifestEntry]()
+    try:
+        entries.extend(map(decoder.decode, manifest.shards[start : start + _DECODED_BATCH_SIZE]))
+    except msgspec.DecodeError as error:
+        raise InputError(f"invalid JSON content in shards[{start + len(entries)}]: {error}") from error
+    return entries
+
+
+def _validate_batch(entries: list[StoredManifestEntry], block_lists: dict[str, str], start: int) -> None:
+    """Raise `InputError` for an invalid shard name, fingerprint or block list. `start` is the first entry's index."""
+    for name in _list_mismatches([entry.shard for entry in entries], _PLAIN_NAME_PATTERN):
+        validate_name("shard", name)
+    fingerprints = [fingerprint for entry in entries if entry.files for fingerprint in entry.files.values()]
+    malformed = set(_list_mismatches(fingerprints, _FINGERPRINT_PATTERN))
+    invalid_lists = set(_list_mismatches(list(filter(None, block_lists.values())), BLOCK_LIST_PATTERN))
+    if not (malformed or invalid_lists) and all(map(block_lists.get, fingerprints)):
+        return
+    for index, entry in enumerate(entries, start):
+        for path, fingerprint in (entry.files or {}).items():
+            block_list = block_lists.get(fingerprint, "")
+            if fingerprint in malformed:
+                problem = f"is not BYTES:HASH or paged:BYTES:HASH, but {fingerprint!r}"
+            elif block_list in invalid_lists or (not block_list and _needs_block_list(path, fingerprint)):
+                form = "ROWS:FIRST_PAGE:STOP_PAGE:HASHES"
+                problem = f"needs an entry in `blocks` of the form {form}, not {block_list[:80]!r}"
+            else:
+                continue
+            raise InputError(f"shards[{index}]: the fingerprint of {path!r} {problem}")
+
+
+def _list_mismatches(texts: list[str], pattern: str) -> list[str]:
+    """Return those of `texts` that are no whole match of `pattern`. Arrow matches them without the GIL."""
+    array = pa.array(texts, pa.large_string())
+    mismatches: list[str] = array.filter(pc.invert(pc.match_substring_regex(array, f"^(?:{pattern})$"))).to_pylist()
+    return mismatches
+
+
+def _needs_block_list(path: str, fingerprint: str) -> bool:
+    if not (fingerprint.startswith(PAGED_PREFIX) and get_byte_count(fingerprint) > MAX_SINGLE_BLOCK_BYTES):
+        return False
     name = path.rpartition("/")[2]
-    needs_blocks = block_list or (is_large and get_format(name) is FileFormat.PARQUET and not is_part_name(name))
-    if needs_blocks and not _BLOCK_LIST.fullmatch(block_list):
-        return f"needs an entry in `blocks` of the form ROWS:FIRST_PAGE:STOP_PAGE:HASHES, not {block_list[:80]!r}"
-    return ""
+    return get_format(name) is FileFormat.PARQUET and not is_part_name(name)
 
 
 def _choose_thread_count(files: list[DataFile]) -> int:

@@ -1,14 +1,12 @@
 """Identifies a snapshot's marker and manifest. While they are unchanged, the producer has not withdrawn its files."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 
 from detnewton.datasets.listing import DataLocation
+from detnewton.formats.snapshot_manifest import MarkerIdentities
 from detnewton.readers.errors import translate_read_errors
 from detnewton.readers.names import MANIFEST_FILE_NAME
 from detnewton.readers.stores.locations import resolve_uri
-
-MarkerIdentities = Mapping[tuple[str, str], tuple[int, str]]
-"""By the prefix of a root and the name of a file that exists: its byte count and `DataFile.version`."""
 
 
 def identify_markers(location: DataLocation, snapshot: str, marker: str) -> MarkerIdentities:

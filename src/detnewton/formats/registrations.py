@@ -34,7 +34,7 @@ class ShardRegistration(msgspec.Struct, frozen=True, array_like=True):
 class SnapshotRegistration(msgspec.Struct, frozen=True):
     snapshot: str
     catalog_digest: str
-    """`Catalog.digest`. They do not apply to other shard names, root files or manifests."""
+    """`SnapshotManifest.digest`. They do not apply to other shard names, root files or manifests."""
     shards: dict[str, ShardRegistration]
     """Registrations that all held at one moment, so that no row is in two of them."""
     unconfirmed_shards: dict[str, ShardRegistration] = {}

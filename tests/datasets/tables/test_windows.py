@@ -56,7 +56,7 @@ def write_iceberg(directory, row_counts):
 
 def list_names(root, name, marker="", **settings):
     spec = RetrainSpec(snapshot=name, manifest=[], settings=TrainingSettings(window=3, **settings))
-    return [item.catalog.snapshot for item in list_window(SnapshotSettings(root=str(root)), spec, marker).snapshots]
+    return [item.snapshot for item in list_window(SnapshotSettings(root=str(root)), spec, marker).snapshots]
 
 
 def find_complete_name(root, pattern=PATTERN, **fields):

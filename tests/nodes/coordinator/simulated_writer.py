@@ -132,7 +132,7 @@ class DirectoryWriter(Writer):
         yield
 
     def is_final(self, hour, snapshot):
-        return {entry.byte_count - 100 for entry in snapshot.files.entries} == set(self.final_sizes[hour])
+        return {entry.byte_count - 100 for entry in snapshot.listed_files} == set(self.final_sizes[hour])
 
 
 class BucketWriter(DirectoryWriter):
@@ -191,7 +191,7 @@ class TableWriter(Writer):
             yield
 
     def is_final(self, hour, snapshot):
-        row_count = sum(shard.size.row_count for shard in snapshot.catalog.shards)
+        row_count = sum(shard.size.row_count for shard in snapshot.shards)
         return None not in self.final_sizes[hour] and row_count == sum(self.final_sizes[hour])
 
     def _commit_rows(self, hour, sizes, is_overwrite):

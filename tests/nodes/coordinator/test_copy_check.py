@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.fingerprints import combine_fingerprints, get_byte_count
 from detnewton.formats.registrations import RegistrationContext
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings
+from detnewton.formats.snapshot_manifest import SnapshotManifest, Window
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.training.retrain.availability import SplitStatus
 from detnewton.training.retrain.copies import MAX_ROOT_BYTE_COUNT
@@ -46,7 +46,7 @@ class Retrain:
             is_upper_bound=False,
             file_fingerprints=manifest and {FILE.path: manifest},
         )
-        catalog = Catalog(
+        catalog = self.manifest = SnapshotManifest.from_shards(
             snapshot="hour", shards=[shard], digest="catalog", block_lists={manifest: block_list} if block_list else {}
         )
         window = Window(catalogs=[catalog], feature_names=feature_names and list(feature_names))
@@ -85,8 +85,9 @@ class Retrain:
             self.send_report(name, fingerprint)
 
     def set_root_fingerprint(self, fingerprint, error="", is_stalled=False):
-        assert Fingerprint([("hour", FILE)]) in self.advance_time()
-        self.machine.set_file_fingerprints({("hour", FILE): RootHash(fingerprint, error, is_stalled)})
+        [file] = self.manifest.file_entries
+        assert Fingerprint([("hour", file)]) in self.advance_time()
+        self.machine.set_file_fingerprints({("hour", file): RootHash(fingerprint, error, is_stalled)})
 
     def advance_time(self, seconds=1.0):
         """Return every instruction so far."""

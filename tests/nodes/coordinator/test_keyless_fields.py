@@ -14,7 +14,7 @@ from tests.readers.csv_files import write_rows
 
 def list_names(root, name, pattern):
     spec = RetrainSpec(snapshot=name, manifest=[], settings=TrainingSettings(window=2), snapshot_pattern=pattern)
-    return [item.catalog.snapshot for item in list_window(SnapshotSettings(root=str(root)), spec).snapshots]
+    return [item.snapshot for item in list_window(SnapshotSettings(root=str(root)), spec).snapshots]
 
 
 @pytest.mark.parametrize("template", ["2027-03-0{}/{}", "2027-03-0{}_{}", "2027/03/0{}/{}/clicks"])

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.concurrency.tasks import run_in_daemon_thread
@@ -132,7 +133,17 @@ async def test_new_leader_neither_lists_nor_plans_unchanged_snapshots(cluster, m
     monkeypatch.setattr(leader, "_handle_commit", end_term_after_first_round)
     await publish_window(cluster, 4, [4, 3, 2])
     assert leader.term is not term
-    assert set(cluster.listed_names) == {"hour-4"} and cluster.planned_names == ["hour-4"]
+    assert cluster.listed_names == cluster.planned_names == ["hour-4"]
+
+
+async def test_new_leader_lists_a_window_that_was_sealed_under_other_settings(cluster, monkeypatch):
+    leader = cluster.leader
+    await publish_window(cluster, 2, [2, 1, 0])
+    config = leader.term.config
+    monkeypatch.setattr(leader, "_config", replace(config, snapshots=replace(config.snapshots, max_shard_rows=10**6)))
+    await start_next_term(leader)
+    await publish_window(cluster, 3, [3, 2, 1])
+    assert cluster.listed_names == ["hour-3", "hour-2", "hour-1"]
 
 
 def correct_in_last_rounds(cluster, monkeypatch, hours):

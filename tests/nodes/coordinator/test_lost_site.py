@@ -94,7 +94,7 @@ def test_manifest_requires_no_file_of_a_suspended_site(
     write_manifest(str(tmp_path / "hour"), DataSettings(), manifest)
     spec = RetrainSpec(snapshot="hour", manifest=[], settings=TrainingSettings(), suspended_sites=("east",))
     [snapshot] = list_window(SnapshotSettings(root=str(tmp_path), site_partition="region"), spec).snapshots
-    [shard] = snapshot.catalog.shards
+    [shard] = snapshot.shards
     assert (shard.shard, shard.is_upper_bound) == (expected_shard, is_upper_bound)
     assert [file.site for file in shard.files] == ["west"] * 4
 

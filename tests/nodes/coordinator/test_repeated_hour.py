@@ -47,7 +47,7 @@ def test_window_of_a_table_has_the_repeated_hour_or_is_refused(tmp_path):
     def list_names(names, pattern):
         settings = TrainingSettings(window=len(names))
         spec = RetrainSpec(snapshot=names[-1], manifest=[], settings=settings, snapshot_pattern=pattern)
-        return [item.catalog.snapshot for item in list_window(SnapshotSettings(root=str(tmp_path)), spec).snapshots]
+        return [item.snapshot for item in list_window(SnapshotSettings(root=str(tmp_path)), spec).snapshots]
 
     write_snapshots(tmp_path, is_table=True)
     for first, last in combinations_with_replacement(range(len(NAMES)), 2):

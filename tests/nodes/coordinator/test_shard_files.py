@@ -66,7 +66,7 @@ def test_root_that_lacks_a_manifests_file_does_not_list_a_bounded_shard(tmp_path
     entry = StoredManifestEntry(shard="s", row_count=10, weight_sum=10.0, is_upper_bound=True, files=files)
     write_manifest(str(directory), settings, [entry])
     inspector = SnapshotInspector(SnapshotSettings(root=str(tmp_path)), settings, "", {})
-    [shard] = inspector.inspect_snapshot("hour").catalog.shards
+    [shard] = inspector.inspect_snapshot("hour").shards
     assert shard.file_fingerprints == files and (shard.files is None) == (len(paths) < len(files))
 
 
@@ -190,7 +190,7 @@ def test_marker_with_content_is_no_shard_although_the_manifest_lists_it(tmp_path
     (directory / "done.txt").write_text(content)
     assert run_command("manifest", directory, "--write").returncode == 0
     config, settings = SnapshotSettings(root=str(tmp_path)), TrainingSettings().get_data_settings()
-    catalog = SnapshotInspector(config, settings, "done.txt", {}).inspect_snapshot("hour").catalog
+    catalog = SnapshotInspector(config, settings, "done.txt", {}).inspect_snapshot("hour")
     assert [shard.shard for shard in catalog.shards] == ["part-0"]
 
 

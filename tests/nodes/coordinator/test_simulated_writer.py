@@ -58,7 +58,7 @@ async def run_writer(case, writer, missed_hours):
             leader.now += 3600 * (case.pattern == "hour=%N")  # A discovered snapshot needs a due time of its own.
             for listing in await leader.publish_windows():
                 hours = {format_name(case.pattern, earlier): earlier for earlier in range(hour - 23, hour + 1)}
-                window = [hours[snapshot.catalog.snapshot] for snapshot in listing.snapshots]
+                window = [hours[snapshot.snapshot] for snapshot in listing.snapshots]
                 assert all(map(writer.is_final, window, listing.snapshots)), f"in hour {hour}: window {window}"
                 windows[window[0]] = window
             assert not leader.problems

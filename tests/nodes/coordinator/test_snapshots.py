@@ -112,7 +112,7 @@ def test_digest_follows_each_files_name_size_and_time_also_under_a_manifest(tmp_
         path = next((directory / "a").iterdir()).rename(directory / "a" / name)
         path.write_bytes(content)
         os.utime(path, (seconds, seconds))
-        return run_listing(config).snapshots[0].catalog.digest
+        return run_listing(config).snapshots[0].digest
 
     states = [("0.parquet", b"1", 5), ("1.parquet", b"1", 5), ("0.parquet", b"12", 5), ("0.parquet", b"1", 6)]
     digests = [compute_digest(*state) for state in states]
@@ -153,8 +153,8 @@ def test_digests_of_local_files_are_stable(tmp_path):
     config = create_hours(tmp_path, 3)
     write_manifest(str(tmp_path / "hour-1"), DataSettings(), create_entries("a"))
     newest, older = run_listing(config, "hour-2", window=2).snapshots
-    assert newest.catalog.digest == "bf857ba2e9b8f06607a2422967dcf10c"
-    assert older.catalog.digest == "d29359a2c8c184f5dfce61b25a41fac0"
+    assert newest.digest == "bf857ba2e9b8f06607a2422967dcf10c"
+    assert older.digest == "d29359a2c8c184f5dfce61b25a41fac0"
 
 
 def test_every_skipped_snapshot_has_its_cause(tmp_path):
@@ -253,7 +253,7 @@ def test_each_site_has_its_own_files(tmp_path):
     create_files(tmp_path / "table/hour-1", "region=eu/0.parquet", "region=us/0.parquet", "_SUCCESS")
     listing = run_listing(SnapshotSettings(root=str(tmp_path / "table"), site_partition="region"))
     location = DataLocation(str(tmp_path / "table"), site_partition="region")
-    assert listing.snapshots[0].catalog.site_digests == {
+    assert listing.snapshots[0].site_digests == {
         site: compute_listing_digest(list_snapshot_files(location, "hour-1", site=site)) for site in ("eu", "us")
     }
 

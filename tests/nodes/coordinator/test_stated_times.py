@@ -51,7 +51,7 @@ class Pipeline:
         """Return the hours whose files are published now. A file's size identifies its hour."""
         listings = await self.leader.publish_windows()
         snapshots = [snapshot for listing in listings for snapshot in listing.snapshots]
-        return [hour for item in snapshots for hour in {entry.byte_count - 1 for entry in item.files.entries}]
+        return [hour for item in snapshots for hour in {entry.byte_count - 1 for entry in item.listed_files}]
 
     async def request_hour(self, hour, **options):
         await self.leader.submit_request(format_name(self.pattern, hour), hour, **options)
@@ -156,7 +156,8 @@ async def test_stated_time_must_describe_every_file(tmp_path, shard_fields, adde
     pipeline.write_hour(5)
     directory = pipeline.get_directory(5)
     manifest = json.loads((directory / "_manifest.json").read_text())
-    manifest["shards"][0] |= shard_fields | {"is_upper_bound": False}
+    shard = manifest["shards"][0] | shard_fields | {"is_upper_bound": False}
+    manifest["shards"] = [shard, *manifest["shards"]] if "files" in shard else [shard]
     (directory / "_manifest.json").write_text(json.dumps(manifest | {"format_version": 3}))
     if added_path:
         (directory / added_path).parent.mkdir(exist_ok=True)

@@ -27,20 +27,17 @@ from detnewton.control.state import (
 )
 from detnewton.datasets.listing import DataLocation
 from detnewton.datasets.table_logs.roots import is_metadata_uri
-from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.pattern_derivation import derive_pattern
-from detnewton.formats.registrations import needs_registration
 from detnewton.formats.settings import RetrainSpec
+from detnewton.formats.snapshot_manifest import ShardSource, SnapshotManifest
 from detnewton.formats.snapshot_pattern import find_period_start, is_wrapping
 from detnewton.nodes.coordinator.inputs.listing_durations import ListingDurations
 from detnewton.nodes.coordinator.inputs.snapshots import (
     IncompleteSnapshotError,
-    Snapshot,
-    SnapshotInspector,
     create_location,
 )
-from detnewton.nodes.coordinator.inputs.stored_window import RestoredSnapshot, read_stored_round, restore_snapshots
+from detnewton.nodes.coordinator.inputs.stored_seals import SealCodec
 from detnewton.nodes.coordinator.inputs.window import CatalogCache, WindowListing, list_window, select_snapshot_ages
 from detnewton.readers.errors import DataUnavailableError
 from detnewton.readers.stores.locations import resolve_uri
@@ -80,22 +77,22 @@ def build_attempt_spec(retrain: Retrain, listing: WindowListing) -> RetrainSpec:
 def identify_files(listing: WindowListing, verdicts: Mapping[str, ValidationResult] = {}) -> FileSet:
     """Return the files of `listing`, without the older snapshots in `verdicts`."""
     settings, newest = listing.spec.settings, listing.snapshots[0]
-    catalogs = {age: item.catalog for age, item in zip(listing.ages, listing.snapshots, strict=True)}
+    catalogs = dict(zip(listing.ages, listing.snapshots, strict=True))
     catalogs = {age: catalog for age, catalog in catalogs.items() if catalog.snapshot not in verdicts}
     contents = [
         (catalog.digest, [] if catalog.table_version else sorted(catalog.change_digests.items()))
         for catalog in catalogs.values()
     ]
     causes = listing.skipped_snapshots | {name: verdict.cause for name, verdict in verdicts.items()}
-    site_digests = newest.catalog.site_digests
-    older = {name: item for name, item in listing.reusable_snapshots.items() if name != newest.catalog.snapshot}
+    site_digests = newest.site_digests
+    older = {name: item for name, item in listing.reusable_snapshots.items() if name != newest.snapshot}
     return FileSet(
-        snapshot_key=compute_snapshot_key(newest.catalog, settings),
+        snapshot_key=compute_snapshot_key(newest, settings),
         digest=compute_digest(encode_value((contents, select_snapshot_ages(list(catalogs), settings.half_life))))[:32],
-        file_count=len(newest.files.entries),
-        older_file_count=sum(len(snapshot.files.entries) for snapshot in older.values()),
-        window_keys={name: compute_snapshot_key(snapshot.catalog, settings) for name, snapshot in older.items()},
-        stated_time=newest.catalog.stated_time,
+        file_count=newest.listed_file_count,
+        older_file_count=sum(snapshot.listed_file_count for snapshot in older.values()),
+        window_keys={name: compute_snapshot_key(snapshot, settings) for name, snapshot in older.items()},
+        stated_time=newest.stated_time,
         skipped_snapshots={name: cause[:MAX_CAUSE_LENGTH] for name, cause in causes.items()},
         suspended_sites=listing.spec.suspended_sites,
         site_keys={site: digest[:16] for site, digest in site_digests.items()} if any(site_digests) else {},
@@ -104,15 +101,16 @@ def identify_files(listing: WindowListing, verdicts: Mapping[str, ValidationResu
     )
 
 
-def _is_unidentified(catalog: Catalog) -> bool:
-    return not any(shard.files for shard in catalog.shards) and any(map(needs_registration, catalog.shards))
+def _is_unidentified(catalog: SnapshotManifest) -> bool:
+    sources = set(catalog.shard_columns.sources)
+    return ShardSource.ROOT not in sources and (ShardSource.UNLISTED in sources or catalog.has_sampled_fingerprints)
 
 
 def identify_snapshots(state: ClusterState, request: TrainingRequest, listing: WindowListing) -> list[SnapshotId]:
     """Return the snapshots of `listing`, newest first, each with the time that its own retrain would give it."""
     pattern = request.pattern or derive_pattern(request.snapshot.name) or ""
     snapshots, records = [request.snapshot], state.get_model(request.model).snapshots
-    for name in (item.catalog.snapshot for item in listing.snapshots[1:]):
+    for name in (item.snapshot for item in listing.snapshots[1:]):
         if is_wrapping(pattern):
             snapshots.append(SnapshotId(name, LogicalTime("", find_period_start(pattern, listing.logical_times[name]))))
         elif name in records and records[name].time:
@@ -133,14 +131,15 @@ class WindowLister:
 
     def __init__(self, config: DeploymentConfig, log: VersionLog) -> None:
         self.durations = ListingDurations()
+        self.codec = SealCodec(config.snapshots)
         self._config = config
         self._pending_count, self._failure_time = 0, -math.inf
         self._submissions: dict[bytes, asyncio.Future[WindowListing | None]] = {}
         """By encoded request: the listings of `list_new_request` in progress."""
         self._log = log
         self._catalogs = CatalogCache()
-        self._restored: dict[tuple[str, str, str | None, tuple[str, ...]], dict[str, RestoredSnapshot]] = {}
-        """By model, marker, weight column and suspended sites. Each is emptied when a retrain takes its tables."""
+        self._restored_digests: set[str] = set()
+        """The stored seals that `_restore_window` has read, or failed to read."""
         self._last_listings: dict[tuple[str, bool], _RequestListing] = {}
         """By `Retrain.target`."""
 
@@ -149,23 +148,16 @@ class WindowLister:
         """Whether a listing has not returned yet, or one has failed recently."""
         return self._pending_count > 0 or time.monotonic() < self._failure_time + SLOW_LISTING_SECONDS
 
-    def find_seal(self, retrain: Retrain) -> WindowListing | None:
-        """Return the listing of this term that has fixed the files of the retrain's attempt, if it is still known."""
-        last, files = self._last_listings.get(retrain.target), retrain.attempt.files
-        if (
-            last is None
-            or files is None
-            or (last.request, last.verdicts) != (retrain.request, retrain.attempt.verdicts)
-        ):
-            return None
-        is_same_version = last.listing.spec.table_version == files.table_version
-        return last.listing if is_same_version and identify_files(last.listing).digest == files.digest else None
-
-    def take_restored_snapshots(self, model: str) -> list[RestoredSnapshot]:
-        keys = [key for key in self._restored if key[0] == model]
-        snapshots = [snapshot for key in keys for snapshot in self._restored[key].values()]
-        self._restored |= {key: {} for key in keys}
-        return snapshots
+    async def find_seal(self, state: ClusterState, retrain: Retrain) -> WindowListing | None:
+        """Return the listing that has fixed the files of the retrain's attempt, from memory or from a saved round."""
+        last, attempt = self._last_listings.get(retrain.target), retrain.attempt
+        assert attempt.files is not None
+        if last and (last.request, last.verdicts) == (retrain.request, attempt.verdicts):
+            is_same_version = last.listing.spec.table_version == attempt.files.table_version
+            if is_same_version and identify_files(last.listing).digest == attempt.files.digest:
+                return last.listing
+        listing = await self._read_seal(state, retrain.request, attempt)
+        return listing if listing and identify_files(listing).digest == attempt.files.digest else None
 
     async def list_new_request(self, state: ClusterState, request: TrainingRequest) -> WindowListing:
         """A client repeats a request whose listing outlasts its timeout. Both use that listing, unless it fails."""
@@ -202,7 +194,7 @@ class WindowLister:
                 errors.append(error)
         else:
             raise errors[0]
-        key = compute_snapshot_key(listing.snapshots[0].catalog, request.settings)
+        key = compute_snapshot_key(listing.snapshots[0], request.settings)
         if verdicts and attempt and attempt.files and key != attempt.files.snapshot_key:
             return await self.list_files(state, request, trusts_cache=trusts_cache)
         self._last_listings[request.model, request.publish] = _RequestListing(request, verdicts, listing)
@@ -219,18 +211,17 @@ class WindowLister:
     ) -> WindowListing:
         config, spec = self._config.snapshots, replace(build_spec(request), suspended_sites=state.suspended_sites)
         model = ModelRecord() if config.independent_windows else state.get_model(request.model)
-        overrides = (item.schedule.override for item in state.models.values())
-        markers = self._config.list_markers() | {override.marker for override in overrides if override}
+        markers = self._list_markers(state)
         judge = partial(find_verdict, model, verdicts, spec.settings)
-        cached = self._catalogs.get_snapshots(spec, marker)
         timeout_seconds = self.durations.compute_timeout(spec, trusts_cache, LISTING_TIMEOUT_SECONDS)
         listing: WindowListing
         has_failed = True
         self._pending_count += 1
         try:
             async with asyncio.timeout(timeout_seconds):
-                if spec.settings.window > 1 and config.has_root and not config.trust_listing:
-                    cached = await self._restore_snapshots(request, marker, markers, spec.suspended_sites) | cached
+                if trusts_cache and spec.settings.window > 1 and not config.trust_listing:
+                    await self._restore_window(state, request.model)
+                cached = self._catalogs.get_snapshots(spec, marker)
                 location = create_location(config, (markers | {marker}) - {""}, spec.suspended_sites)
                 try:
                     arguments = config, spec, marker, judge, cached, trusts_cache, markers, table_version, request.files
@@ -250,19 +241,31 @@ class WindowLister:
         self._catalogs.add_listing(listing, marker)
         return listing
 
-    async def _restore_snapshots(
-        self, request: TrainingRequest, marker: str, markers: frozenset[str], suspended_sites: tuple[str, ...]
-    ) -> dict[str, Snapshot]:
-        if (key := (request.model, marker, request.settings.weight, suspended_sites)) not in self._restored:
-            restored, name = dict[str, RestoredSnapshot](), request.snapshot.name
-            if stored := await read_stored_round(self._log, request):
-                settings, pattern = request.settings.get_data_settings(), request.pattern or derive_pattern(name) or ""
-                inspector = SnapshotInspector(
-                    self._config.snapshots, settings, marker, {}, markers, pattern, suspended_sites
-                )
-                restored = await run_in_daemon_thread(restore_snapshots, stored, inspector)
-            self._restored.setdefault(key, restored)
-        return {name: item.snapshot for name, item in self._restored[key].items()}
+    def _list_markers(self, state: ClusterState) -> frozenset[str]:
+        """Return the names of the files that are no data, because a schedule or a model takes them for a marker."""
+        overrides = (model.schedule.override for model in state.models.values())
+        return self._config.list_markers() | {override.marker for override in overrides if override}
+
+    async def _restore_window(self, state: ClusterState, model_name: str) -> None:
+        """Add the window of the model in service to the cache, if an earlier leader has listed it."""
+        publication = state.get_model(model_name).publication
+        served = state.retrains.get(publication.retrain_id) if publication else None
+        if served is None or self._catalogs.has_listing(served.target) or (attempt := served.converged_attempt) is None:
+            return
+        if attempt.seal_digest not in self._restored_digests:
+            self._restored_digests.add(attempt.seal_digest)
+            await self._read_seal(state, served.request, attempt)
+
+    async def _read_seal(self, state: ClusterState, request: TrainingRequest, attempt: Attempt) -> WindowListing | None:
+        if not (attempt.seal_digest and attempt.files):
+            return None
+        sites = attempt.files.suspended_sites
+        spec = replace(build_spec(request), suspended_sites=sites, table_version=attempt.files.table_version)
+        markers = self._list_markers(state) | {request.settings.label_marker or "", *request.markers}
+        location = create_location(self._config.snapshots, markers - {""}, sites)
+        if listing := await self.codec.read_seal(self._log, attempt.seal_digest, spec, location):
+            self._catalogs.add_listing(listing, listing.marker)
+        return listing
 
 
 def _find_absent_root(location: DataLocation) -> str | None:

@@ -7,11 +7,11 @@ from detnewton.config.coordinator import SnapshotSettings
 from detnewton.datasets.listing import DataLocation, compute_change_digest, compute_site_digests
 from detnewton.datasets.table_logs.roots import detect_table_format
 from detnewton.errors import InputError
-from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.settings import RetrainSpec
+from detnewton.formats.snapshot_manifest import SnapshotManifest
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
-from detnewton.nodes.coordinator.inputs.snapshots import FileListing, IncompleteSnapshotError, Snapshot
+from detnewton.nodes.coordinator.inputs.snapshots import IncompleteSnapshotError
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.readers.errors import translate_read_errors
 from detnewton.readers.names import FileFormat, get_format
@@ -22,7 +22,7 @@ _REMOTE_THREAD_COUNT = 32
 
 def resolve_named_files(
     config: SnapshotSettings, location: DataLocation, spec: RetrainSpec, paths: Sequence[str]
-) -> Snapshot:
+) -> SnapshotManifest:
     """`paths` are relative to the root. No directory is listed, and no marker is needed. This blocks."""
     if config.root is None or config.site_roots or config.shards or detect_table_format(config.root):
         raise InputError("files needs a snapshots.root that is no table, without snapshots.site_roots or shards")
@@ -46,12 +46,12 @@ def resolve_named_files(
     entries = sorted(map_in_threads(describe_path, paths, thread_count), key=attrgetter("shard"))
     site_digests = compute_site_digests(entries)
     bound = SplitSize(config.max_shard_rows, config.max_shard_weight if spec.settings.weight else config.max_shard_rows)
-    catalog = Catalog(
-        snapshot=spec.snapshot,
-        shards=[ShardExpectation(age=0, shard=entry.shard, files=(entry,), size=bound) for entry in entries],
+    return SnapshotManifest.from_shards(
+        spec.snapshot,
+        [ShardExpectation(age=0, shard=entry.shard, files=(entry,), size=bound) for entry in entries],
         digest=compute_digest(encode_value((spec.snapshot, sorted(site_digests.items()))))[:32],
         site_digests=site_digests,
         change_digests=compute_site_digests(entries, compute_change_digest),
         has_declared_files=True,
+        is_marked=True,
     )
-    return Snapshot(catalog, FileListing(entries), b"", True, "")

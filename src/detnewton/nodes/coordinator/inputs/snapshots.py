@@ -1,15 +1,15 @@
 """What one snapshot consists of, and the evidence that this is all of it. Every function blocks."""
 
-import dataclasses
 import hashlib
 import math
 import re
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import groupby, islice
-from operator import attrgetter
+from functools import cached_property
+from itertools import islice
 
+import xxhash
 from msgspec.structs import replace
 
 from detnewton.config.coordinator import SnapshotSettings
@@ -25,23 +25,22 @@ from detnewton.datasets.listing import (
 )
 from detnewton.datasets.manifest import (
     MANIFEST_FILE_NAME,
+    DecodedManifest,
     ManifestFile,
     StoredManifestEntry,
     read_manifest_file,
-    separate_block_lists,
 )
-from detnewton.datasets.markers import MarkerIdentities, has_withdrawn_marker, identify_markers
+from detnewton.datasets.markers import has_withdrawn_marker, identify_markers
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import encode_array, encode_array_header, encode_value
-from detnewton.formats.fingerprints import SHARD_PREFIX
-from detnewton.formats.registrations import needs_registration
 from detnewton.formats.settings import DataSettings, ManifestEntry, TrainingSettings
+from detnewton.formats.snapshot_manifest import MarkerIdentities, ShardColumns, ShardSource, SnapshotManifest
 from detnewton.formats.snapshot_pattern import parse_logical_time
-from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
+from detnewton.formats.splits import FileEntry, SplitSize
+from detnewton.nodes.coordinator.inputs.manifest_columns import ManifestColumns, build_columns, select_stated_shards
 from detnewton.nodes.coordinator.inputs.series import iterate_snapshots, list_unordered_snapshots
 from detnewton.readers.errors import DataUnavailableError
-from detnewton.readers.names import SUCCESS_MARKER, parse_file_name
+from detnewton.readers.names import SUCCESS_MARKER
 
 COMPARED_SNAPSHOT_COUNT = 24
 """Without `require_marker`, a snapshot is compared with at most this many predecessors, back to a marked one."""
@@ -52,6 +51,7 @@ _PENDING_CAUSES = {
     "job-commit": "no data file, more of them in a staging directory in it or above it, or a _temporary directory "
     "above it without any file, whose job may still write this snapshot",
 }
+_NO_MANIFEST = DecodedManifest([], {})
 _SPARK_FILE_NAME = re.compile(r"part-\d+-[0-9a-f-]{36}")
 
 
@@ -64,28 +64,18 @@ class FirstSnapshotAbsentError(IncompleteSnapshotError):
 
 
 @dataclass(frozen=True)
-class FileListing:
+class _FileListing:
     entries: Sequence[FileEntry] = ()
     identities: bytes = encode_array([])
     """The encoded path, size and version of each file."""
     start_time_ns: float = math.inf
     """The earliest modification time."""
     suspended_shards: frozenset[str] | None = None
-    """Those of which `entries` omits a file of a suspended site. None if no site is, or in a restored listing."""
+    """Those of which `entries` omits a file of a suspended site. None if no site is."""
 
-
-@dataclass(frozen=True)
-class Snapshot:
-    catalog: Catalog
-    files: FileListing
-    """Unlike the catalog, it includes the files of shards that may be incomplete."""
-    identity: bytes
-    """The encoded name, shard names, files and stored manifest, from which retrain ids are computed."""
-    is_marked: bool
-    manifest_digest: str
-    """Of the sent manifest, or of the content of the stored ones."""
-    marker_identities: MarkerIdentities = dataclasses.field(default_factory=dict)
-    """They were the same before and after the listing."""
+    @cached_property
+    def change_digests(self) -> dict[str, str]:
+        return compute_site_digests(self.entries, compute_change_digest)
 
 
 def compute_snapshots_digest(identities: Sequence[bytes]) -> str:
@@ -123,7 +113,7 @@ class SnapshotInspector:
         config: SnapshotSettings,
         settings: DataSettings,
         marker: str,
-        known: Mapping[str, Snapshot],
+        known: Mapping[str, SnapshotManifest],
         other_markers: frozenset[str] = frozenset(),
         pattern: str = "",
         suspended_sites: tuple[str, ...] = (),
@@ -138,7 +128,7 @@ class SnapshotInspector:
         )
         self._settings = settings
         self._marker = marker
-        self._listings: dict[str, FileListing] = {}
+        self._listings: dict[str, _FileListing] = {}
         self._known = known
         self._pattern = pattern
 
@@ -149,7 +139,7 @@ class SnapshotInspector:
         *,
         requires_listing: bool = False,
         is_newest: bool = True,
-    ) -> Snapshot:
+    ) -> SnapshotManifest:
         """Raise `IncompleteSnapshotError` unless the snapshot is evidently complete."""
         config = self._config
         if not config.has_root:
@@ -158,8 +148,8 @@ class SnapshotInspector:
                     "the snapshot's shards are unknown: send a manifest with the request, "
                     "or configure snapshots.root or snapshots.shards"
                 )
-            shards = self._build_expectations([], sent_manifest, not sent_manifest)
-            return _build_snapshot(name, FileListing(), shards, sent_manifest=sent_manifest)
+            columns = self._build_columns([], sent_manifest, not sent_manifest)
+            return _seal_snapshot(name, _FileListing(), columns, _NO_MANIFEST, sent_manifest)
         # The marker is read first: files that were listed before it appeared may be incomplete.
         identities = self._identify_markers(name)
         is_marked = self.has_marker(name)
@@ -176,36 +166,34 @@ class SnapshotInspector:
             has_directory = is_marked or (has_whole_manifest and manifest_files)
             if not (is_denied or (isinstance(error.__cause__, FileNotFoundError) and not has_directory)):
                 raise
-            files = FileListing()
+            files = _FileListing()
         if has_withdrawn_marker(self.location, name, identities):
             raise IncompleteSnapshotError(
                 f"the marker or the manifest of snapshot {name!r} changed while it was listed"
             )
-        manifest_digest = _compute_manifest_digest(sent_manifest, manifest_files)
+        input_digest = _compute_input_digest(sent_manifest, manifest_files, files)
         known = self._known.get(name)
-        if known and (known.manifest_digest, known.is_marked, known.files) == (manifest_digest, is_marked, files):
-            return dataclasses.replace(known, marker_identities=identities)
-        stored_manifest = _decode_manifests(manifest_files, None if config.trust_listing else self._settings)
-        entries, manifest = files.entries, sent_manifest or stored_manifest
+        if known and (known.input_digest, known.is_marked) == (input_digest, is_marked):
+            return known if known.marker_identities == identities else replace(known, marker_identities=identities)
+        stored = _decode_manifests(manifest_files, None if config.trust_listing else self._settings)
+        entries, manifest = files.entries, sent_manifest or stored.entries
         if is_marked and not (entries or manifest or config.shards):
             raise InputError(f"snapshot {name!r} has no .parquet, .arrow or .csv file, nor a directory of them")
         if not is_marked:
             entries = self._select_complete_files(
                 name, files, manifest if has_whole_manifest else (), bool(sent_manifest), is_newest
             )
-        shards = self._build_expectations(
+        columns = self._build_columns(
             entries, manifest, not sent_manifest, files.suspended_shards if is_marked else None
         )
         if config.trust_listing:
-            _check_listed_shards(name, shards)
-        shards = self._omit_other_weights(shards, manifest_files)
-        stated_time = self._find_stated_time(name, manifest_files, stored_manifest, shards)
-        snapshot = _build_snapshot(
-            name, files, shards, stored_manifest, sent_manifest, is_marked, manifest_digest, stated_time
-        )
-        return dataclasses.replace(snapshot, marker_identities=identities)
+            _check_listed_shards(name, columns.shards)
+        stated_time = self._find_stated_time(name, manifest_files, stored.entries, columns)
+        columns = self._omit_other_weights(columns, manifest_files)
+        sealed = _seal_snapshot(name, files, columns, stored, sent_manifest, stated_time)
+        return replace(sealed, is_marked=is_marked, marker_identities=identities, input_digest=input_digest)
 
-    def list_snapshot(self, name: str) -> Snapshot:
+    def list_snapshot(self, name: str) -> SnapshotManifest:
         """Take the files present for the whole snapshot. Raise `InputError` if it evidently has others."""
         files = self._list_files(name)
         is_directory = all(entry.path for entry in files.entries)
@@ -213,29 +201,21 @@ class SnapshotInspector:
         if staging_path and not self.has_marker(name):
             raise InputError(describe_staging(name, staging_path))
         manifest_files = self._read_manifest_files(name) if is_directory else {}
-        manifest = _decode_manifests(manifest_files, None)
-        cause = None if manifest else describe_numbered_files(name, (entry.path for entry in files.entries))
+        stored = _decode_manifests(manifest_files, None)
+        cause = None if stored.entries else describe_numbered_files(name, (entry.path for entry in files.entries))
         if cause and not self.has_marker(name):
             raise InputError(cause)
-        shards = self._build_expectations(files.entries, manifest)
-        _check_listed_shards(name, shards)
-        stated_time = self._find_stated_time(name, manifest_files, manifest, shards)
-        shards = self._omit_other_weights(shards, manifest_files)
-        return _build_snapshot(name, files, shards, manifest, stated_time=stated_time)
+        columns = self._build_columns(files.entries, stored.entries)
+        _check_listed_shards(name, columns.shards)
+        stated_time = self._find_stated_time(name, manifest_files, stored.entries, columns)
+        return _seal_snapshot(name, files, self._omit_other_weights(columns, manifest_files), stored, (), stated_time)
 
     def has_marker(self, name: str) -> bool:
         return has_marker(self.location, name, self._marker or SUCCESS_MARKER)
 
-    def has_same_markers(self, snapshot: Snapshot) -> bool:
+    def has_same_markers(self, snapshot: SnapshotManifest) -> bool:
         """Return whether its marker and its stored manifests are those with which it was sealed."""
-        name = snapshot.catalog.snapshot
-        return self._identify_markers(name) == snapshot.marker_identities
-
-    def assume_files(self, name: str, entries: Sequence[FileEntry]) -> None:
-        """Use `entries`, which an earlier leader has listed, instead of listing the snapshot `name`."""
-        is_local = all(entry.change_time_ns for entry in entries)
-        fields = ((item.path, item.byte_count, int(item.version) if is_local else item.version) for item in entries)
-        self._listings[name] = FileListing(entries, encode_array(fields))
+        return self._identify_markers(snapshot.snapshot) == snapshot.marker_identities
 
     def _identify_markers(self, name: str) -> MarkerIdentities:
         return identify_markers(self.location, name, self._marker or SUCCESS_MARKER)
@@ -245,9 +225,9 @@ class SnapshotInspector:
         name: str,
         manifest_files: Mapping[str, ManifestFile],
         manifest: Sequence[ManifestEntry],
-        shards: Sequence[ShardExpectation],
+        columns: ManifestColumns,
     ) -> int | None:
-        """Return `Catalog.stated_time`. Raise `IncompleteSnapshotError` unless it applies to all of `shards`."""
+        """Return `SnapshotManifest.stated_time`. Raise `IncompleteSnapshotError` unless it applies to every file."""
         if not manifest_files or parse_logical_time(self._pattern, name) is not None:
             return None
         times = {
@@ -257,18 +237,16 @@ class SnapshotInspector:
         if len(set(times.values())) > 1:
             raise IncompleteSnapshotError(f"the manifests of snapshot {name!r} state different times: {times}")
         if (time := next(iter(times.values()))) is not None:
-            _check_described_files(name, {entry.shard for entry in manifest}, shards)
+            _check_described_files(name, manifest, columns)
         return time
 
-    def _omit_other_weights(
-        self, shards: list[ShardExpectation], manifest_files: Mapping[str, ManifestFile]
-    ) -> list[ShardExpectation]:
+    def _omit_other_weights(self, columns: ManifestColumns, files: Mapping[str, ManifestFile]) -> ManifestColumns:
         """Only `trust_listing` accepts a manifest with the weight sums of another column."""
-        if self._config.trust_listing and any(f.has_other_weight(self._settings) for f in manifest_files.values()):
-            return [replace(shard, size=SplitSize(shard.size.row_count)) for shard in shards]
-        return shards
+        if self._config.trust_listing and any(file.has_other_weight(self._settings) for file in files.values()):
+            return columns._replace(shards=replace(columns.shards, weight_sums=[None] * len(columns.shards.names)))
+        return columns
 
-    def _list_files(self, name: str) -> FileListing:
+    def _list_files(self, name: str) -> _FileListing:
         if name not in self._listings:
             files = list_snapshot_files(self.location, name)
             suspended_shards = None
@@ -281,9 +259,7 @@ class SnapshotInspector:
                 for entry, file in files.items()
             )
             start_time_ns = min((file.modification_time_ns or 0 for file in files.values()), default=math.inf)
-            self._listings[name] = FileListing(list(files), identities, start_time_ns, suspended_shards)
-            if (known := self._known.get(name)) and known.files == self._listings[name]:
-                self._listings[name] = known.files  # Freeing a whole window's duplicates at once would hold the GIL.
+            self._listings[name] = _FileListing(list(files), identities, start_time_ns, suspended_shards)
         return self._listings[name]
 
     def _read_manifest_files(self, name: str) -> dict[str, ManifestFile]:
@@ -292,7 +268,7 @@ class SnapshotInspector:
         return {prefix: file for prefix, uri in uris.items() if (file := read_manifest_file(uri)) is not None}
 
     def _select_complete_files(
-        self, name: str, files: FileListing, manifest: Sequence[ManifestEntry], is_sent: bool, is_newest: bool
+        self, name: str, files: _FileListing, manifest: Sequence[ManifestEntry], is_sent: bool, is_newest: bool
     ) -> Sequence[FileEntry]:
         """Return the files of the shards that are evidently complete in a snapshot without a marker.
 
@@ -334,7 +310,7 @@ class SnapshotInspector:
             )
         return [entry for entry in files.entries if entry.shard not in directory_shards]
 
-    def _compare_with_predecessors(self, name: str, files: FileListing, manifest: Sequence[ManifestEntry]) -> bool:
+    def _compare_with_predecessors(self, name: str, files: _FileListing, manifest: Sequence[ManifestEntry]) -> bool:
         """Return whether any has files. Raise `IncompleteSnapshotError` if a shard has fewer files than in one."""
         has_predecessor = False
         file_counts = Counter(entry.shard for entry in files.entries)
@@ -358,171 +334,118 @@ class SnapshotInspector:
             )
         return has_predecessor
 
-    def _iterate_predecessors(self, name: str, files: FileListing) -> Iterator[str]:
+    def _iterate_predecessors(self, name: str, files: _FileListing) -> Iterator[str]:
         """Yield the older snapshots of the series, then the directories outside it that were written earlier."""
         yield from (older for older, _ in iterate_snapshots(self.location, self._pattern, name))
         for other in list_unordered_snapshots(self.location, self._pattern, name):
             if self._list_valid_files(other).start_time_ns < files.start_time_ns:
                 yield other
 
-    def _list_valid_files(self, name: str) -> FileListing:
+    def _list_valid_files(self, name: str) -> _FileListing:
         """Another directory of the root need not be a snapshot."""
         try:
             return self._list_files(name)
         except DetnewtonError:
-            return FileListing()
+            return _FileListing()
 
-    def _is_marker_entry(self, entry: ManifestEntry) -> bool:
-        """`detnewton manifest` knows no marker, and takes one such as `done.txt` for a shard."""
-        shard = entry.shard.rpartition("/")[2]
-        paths = set(entry.get_fingerprints()) if isinstance(entry, StoredManifestEntry) else set()
-        return any(parse_file_name(marker)[0] == shard and paths <= {marker} for marker in self.location.markers)
-
-    def _get_file_fingerprints(self, entry: ManifestEntry) -> dict[str, str] | None:
-        if not (isinstance(entry, StoredManifestEntry) and entry.files):
-            return None
-        prefix = f"{self.location.find_site(entry.shard)}/" if self.location.site_roots else ""
-        return {prefix + path: fingerprint for path, fingerprint in entry.get_fingerprints().items()}
-
-    def _omit_suspended_files(
-        self, shard: ShardExpectation, suspended_shards: frozenset[str] | None
-    ) -> ShardExpectation | None:
-        """Return None if a manifest's `shard` has no other file. If it may have both kinds, its size is a bound.
-
-        `suspended_shards` are those of a listing that is known to be complete.
-        """
-        location, directory = self.location, f"{shard.shard}/"
-        if location.site_roots or location.find_site_directory(directory):
-            return None if location.is_suspended(directory) else shard
-        stated = shard.file_fingerprints or {}
-        remaining = {path: fingerprint for path, fingerprint in stated.items() if not location.is_suspended(path)}
-        if stated and len(remaining) in (0, len(stated)):
-            return shard if remaining else None
-        if not stated and suspended_shards is not None and bool(shard.files) != (shard.shard in suspended_shards):
-            return shard if shard.files else None
-        return replace(shard, is_upper_bound=True, fingerprint="", file_fingerprints=remaining or None)
-
-    def _build_expectations(
+    def _build_columns(
         self,
         files: Sequence[FileEntry],
         manifest: Sequence[ManifestEntry],
         adds_configured: bool = False,
         suspended_shards: frozenset[str] | None = None,
-    ) -> list[ShardExpectation]:
-        """Return every shard that the files, the manifest or the configuration name, so that none hides another's."""
+    ) -> ManifestColumns:
         config, weight = self._config, self._settings.weight
-        bound = SplitSize(config.max_shard_rows, config.max_shard_rows if weight is None else config.max_shard_weight)
-        # The garbage collector stops tracking such tuples, and would traverse a list for each shard.
-        shard_files = {shard: tuple(entries) for shard, entries in groupby(files, attrgetter("shard"))}
-        shards = {
-            entry.shard: ShardExpectation(
-                age=0,
-                shard=entry.shard,
-                files=shard_files.get(entry.shard),
-                size=SplitSize(entry.row_count, entry.weight_sum),
-                is_upper_bound=entry.is_upper_bound,
-                fingerprint=entry.fingerprint,
-                file_fingerprints=self._get_file_fingerprints(entry),
-            )
-            for entry in manifest
-            if entry.shard in shard_files or not self._is_marker_entry(entry)
-        }
-        if self.location.suspended_sites:
-            shards = {
-                name: rest
-                for name, shard in shards.items()
-                if (rest := self._omit_suspended_files(shard, suspended_shards))
-            }
-        shards = {name: _attach_fingerprints(shard) for name, shard in shards.items()}
-        for shard, entries in shard_files.items():
-            if shard not in shards:
-                shards[shard] = ShardExpectation(age=0, shard=shard, files=entries, size=bound)
-        late_shards = [shard for shard in config.shards if adds_configured and shard not in shards]
+        stated = select_stated_shards(self.location, manifest, files, suspended_shards)
+        late_shards = []
+        if adds_configured and config.shards:
+            listed_shards = {file.shard for file in files}
+            late_shards = [shard for shard in config.shards if shard not in stated and shard not in listed_shards]
         if late_shards and (key := config.find_missing_bound(weight)):
             raise IncompleteSnapshotError(
                 f"the size of {len(late_shards)} configured shards (first: {late_shards[0]!r}) is unknown, "
                 f"and snapshots.{key} is not set"
             )
-        shards |= {shard: ShardExpectation(age=0, shard=shard, size=bound) for shard in late_shards}
-        return [shards[shard] for shard in sorted(shards)]
+        bound = SplitSize(config.max_shard_rows, config.max_shard_rows if weight is None else config.max_shard_weight)
+        return build_columns(self.location, files, stated, late_shards, bound)
 
 
-def _compute_manifest_digest(sent_manifest: Sequence[ManifestEntry], files: Mapping[str, ManifestFile]) -> str:
-    return compute_snapshots_digest([encode_array(sent_manifest), *(file.content for file in files.values())])
+def _compute_input_digest(
+    sent_manifest: Sequence[ManifestEntry], manifest_files: Mapping[str, ManifestFile], files: _FileListing
+) -> str:
+    digest = xxhash.xxh3_128(encode_value((sorted(files.suspended_shards or ()), files.change_digests)))
+    for content in encode_array(sent_manifest), *(file.content for file in manifest_files.values()):
+        digest.update(content)
+    return digest.hexdigest()
 
 
-def _decode_manifests(files: Mapping[str, ManifestFile], settings: DataSettings | None) -> list[ManifestEntry]:
+def _decode_manifests(files: Mapping[str, ManifestFile], settings: DataSettings | None) -> DecodedManifest:
     """`files` are by the prefix of their shards."""
-    return [
-        replace(entry, shard=prefix + entry.shard) if prefix else entry
-        for prefix, file in files.items()
-        for entry in file.decode_entries(settings)
-    ]
+    entries, block_lists = list[ManifestEntry](), dict[str, str]()
+    for prefix, file in files.items():
+        decoded = file.decode_entries(settings)
+        entries += [replace(item, shard=prefix + item.shard) for item in decoded.entries] if prefix else decoded.entries
+        block_lists |= decoded.block_lists
+    return DecodedManifest(entries, block_lists)
 
 
-def _check_listed_shards(name: str, shards: Sequence[ShardExpectation]) -> None:
+def _check_listed_shards(name: str, shards: ShardColumns) -> None:
     """Raise `InputError` if a shard has no listed files. With `trust_listing`, no worker can supply them."""
-    if absent := [shard.shard for shard in shards if not shard.files]:
+    pairs = zip(shards.names, shards.sources, strict=True)
+    if absent := [shard for shard, source in pairs if source is not ShardSource.ROOT]:
         raise InputError(
             f"snapshot {name!r} lacks {len(absent)} of the shards in its {MANIFEST_FILE_NAME} (first: "
             f"{absent[0]!r}): restore them, or rebuild the manifest with `detnewton manifest --write`"
         )
 
 
-def _check_described_files(name: str, stated_shards: set[str], shards: Sequence[ShardExpectation]) -> None:
+def _check_described_files(name: str, manifest: Sequence[ManifestEntry], columns: ManifestColumns) -> None:
     """Raise `IncompleteSnapshotError` if a manifest with a time omits a file, which may then be of another time."""
     subject = f"the {MANIFEST_FILE_NAME} of snapshot {name!r} states a time, but"
     remedy = "rebuild it with `detnewton manifest --write --time`"
-    for shard in shards:
-        if shard.shard not in stated_shards:
-            raise IncompleteSnapshotError(f"{subject} omits the shard {shard.shard!r}; delete that, or {remedy}")
-        if needs_registration(shard):
+    shards, files = columns
+    has_hashes = {entry.shard: isinstance(entry, StoredManifestEntry) and bool(entry.files) for entry in manifest}
+    for shard, source in zip(shards.names, shards.sources, strict=True):
+        if shard not in has_hashes:
+            raise IncompleteSnapshotError(f"{subject} omits the shard {shard!r}; delete that, or {remedy}")
+        if source is ShardSource.UNLISTED:
             raise IncompleteSnapshotError(
-                f"{subject} no hashes for the shard {shard.shard!r}, which the root lacks; write that, or {remedy}"
+                f"{subject} no hashes for the shard {shard!r}, which the root lacks; write that, or {remedy}"
             )
-        for file in shard.files or ():
-            if shard.file_fingerprints and file.path not in shard.file_fingerprints:
-                raise IncompleteSnapshotError(f"{subject} omits the file {file.path}; delete that, or {remedy}")
+    for shard_index, path, fingerprint in zip(files.shard_indices, files.paths, files.fingerprints, strict=True):
+        if has_hashes[shards.names[shard_index]] and not fingerprint:
+            raise IncompleteSnapshotError(f"{subject} omits the file {path}; delete that, or {remedy}")
 
 
-def _attach_fingerprints(shard: ShardExpectation) -> ShardExpectation:
-    """Give the listed files the fingerprints that a reader of the root must verify.
-
-    A listing that lacks a file of the manifest is discarded, unless an exact size will show that rows are missing.
-    """
-    if shard.files and (fingerprints := shard.file_fingerprints):
-        if shard.is_upper_bound and fingerprints.keys() - {file.path for file in shard.files}:
-            return replace(shard, files=None)
-        return replace(shard, files=tuple(replace(f, fingerprint=fingerprints.get(f.path, "")) for f in shard.files))
-    # No worker can read the whole of a shard whose files belong to several sites.
-    if shard.files and shard.fingerprint and len({file.site for file in shard.files}) == 1:
-        fingerprint = f"{SHARD_PREFIX}{shard.fingerprint}:{compute_change_digest(shard.files)}"
-        return replace(shard, files=(replace(shard.files[0], fingerprint=fingerprint), *shard.files[1:]))
-    return shard
-
-
-def _build_snapshot(
+def _seal_snapshot(
     name: str,
-    files: FileListing,
-    shards: list[ShardExpectation],
-    stored_manifest: Sequence[ManifestEntry] = (),
-    sent_manifest: Sequence[ManifestEntry] = (),
-    is_marked: bool = False,
-    manifest_digest: str = "",
+    files: _FileListing,
+    columns: ManifestColumns,
+    stored: DecodedManifest,
+    sent_manifest: Sequence[ManifestEntry],
     stated_time: int | None = None,
-) -> Snapshot:
-    prefix = encode_array_header(4) + encode_value(name) + encode_array(shard.shard for shard in shards)
-    stored_manifest, block_lists = separate_block_lists(stored_manifest)
-    suffix = encode_array(stored_manifest) + (b"" if stated_time is None else encode_value(stated_time))
-    identity = b"".join([prefix, files.identities, suffix])
-    digest = compute_snapshots_digest([identity, encode_array(sent_manifest)] if sent_manifest else [identity])
-    catalog = Catalog(
+) -> SnapshotManifest:
+    """Stored verdicts and the gate's baselines have keys that derive from `digest`, so its formula must not change."""
+    identity = b"".join(
+        [
+            encode_array_header(4),
+            encode_value(name),
+            encode_array(columns.shards.names),
+            files.identities,
+            encode_array(stored.entries),
+            b"" if stated_time is None else encode_value(stated_time),
+        ]
+    )
+    pairs = zip(columns.shards.names, columns.shards.sources, strict=True)
+    unlisted_shards = {shard for shard, source in pairs if source is not ShardSource.ROOT} if files.entries else set()
+    return SnapshotManifest(
         snapshot=name,
-        shards=shards,
-        digest=digest,
+        shard_columns=columns.shards,
+        file_columns=columns.files,
+        digest=compute_snapshots_digest([identity, encode_array(sent_manifest)] if sent_manifest else [identity]),
         site_digests=compute_site_digests(files.entries),
-        change_digests=compute_site_digests(files.entries, compute_change_digest),
-        block_lists=block_lists,
+        change_digests=files.change_digests,
+        block_lists=stored.block_lists,
+        withheld_files=[entry for entry in files.entries if entry.shard in unlisted_shards] if unlisted_shards else [],
         stated_time=stated_time,
     )
-    return Snapshot(catalog, files, identity, is_marked, manifest_digest)

@@ -15,10 +15,10 @@ from detnewton.datasets.table_formats import list_if_readable
 from detnewton.datasets.table_logs.base import LoggedFile, TableLog, resolve_logged_path, translate_log_errors
 from detnewton.datasets.table_logs.roots import build_table_entries, is_metadata_uri
 from detnewton.errors import InputError
-from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.pattern_derivation import count_labelled_seconds
 from detnewton.formats.settings import DataSettings
+from detnewton.formats.snapshot_manifest import SnapshotManifest
 from detnewton.formats.snapshot_pattern import (
     format_snapshot_name,
     get_time_scale,
@@ -28,7 +28,7 @@ from detnewton.formats.snapshot_pattern import (
 )
 from detnewton.formats.splits import PartitionValue, ShardExpectation, SplitSize
 from detnewton.nodes.coordinator.inputs.series import NameRange, is_persistent_error
-from detnewton.nodes.coordinator.inputs.snapshots import FileListing, IncompleteSnapshotError, Snapshot
+from detnewton.nodes.coordinator.inputs.snapshots import IncompleteSnapshotError
 from detnewton.readers.errors import DataUnavailableError, translate_read_errors
 from detnewton.readers.stores.locations import resolve_uri
 
@@ -177,7 +177,7 @@ class PartitionCompletion:
 
 def resolve_partition(
     log: TableLog, location: DataLocation, name: str, settings: DataSettings, *, traces_compactions: bool
-) -> Snapshot:
+) -> SnapshotManifest:
     """With `traces_compactions`, the catalog's `site_digests` are the same before and after a compaction."""
     if (site_key := location.site_partition) is not None and site_key not in log.partition_keys:
         raise InputError(f"snapshots.site_partition is {site_key!r}, but the table's keys are {log.partition_keys}")
@@ -207,9 +207,9 @@ def resolve_partition(
         # The outputs of a compaction share its inputs, so only the row count shows that one of them was removed.
         content = paths, sum(count or entry.byte_count for entry, count in row_counts.items())
         site_digests = dict.fromkeys(change_digests, compute_digest(encode_value(content))[:32])
-    catalog = Catalog(
-        snapshot=name,
-        shards=shards,
+    return SnapshotManifest.from_shards(
+        name,
+        shards,
         digest=compute_digest(
             encode_value(
                 (name, sorted(site_digests.items()), entries[0].metadata and entries[0].metadata.column_mapping)
@@ -219,5 +219,5 @@ def resolve_partition(
         change_digests=change_digests,
         table_version=log.version,
         has_declared_files=True,
+        is_marked=True,
     )
-    return Snapshot(catalog, FileListing(entries), b"", True, "")

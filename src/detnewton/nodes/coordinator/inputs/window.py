@@ -14,9 +14,9 @@ from detnewton.datasets.listing import DataLocation, awaits_unidentified_job
 from detnewton.datasets.snapshots import check_remote_ancestors
 from detnewton.datasets.table_logs.roots import open_table_log
 from detnewton.errors import InputError
-from detnewton.formats.catalog import Catalog
 from detnewton.formats.pattern_derivation import derive_pattern
 from detnewton.formats.settings import RetrainSpec
+from detnewton.formats.snapshot_manifest import SnapshotManifest
 from detnewton.formats.snapshot_pattern import find_period_start, format_snapshot_name, is_wrapping, parse_logical_time
 from detnewton.nodes.coordinator.inputs.named_files import resolve_named_files
 from detnewton.nodes.coordinator.inputs.pruning import prune_snapshot
@@ -29,7 +29,6 @@ from detnewton.nodes.coordinator.inputs.series import (
 )
 from detnewton.nodes.coordinator.inputs.snapshots import (
     IncompleteSnapshotError,
-    Snapshot,
     SnapshotInspector,
     apply_label_marker,
 )
@@ -52,25 +51,25 @@ MIN_CACHED_FILE_COUNT = 10_000
 LOOKBACK_FACTOR = 2
 """A window of N is selected from the `LOOKBACK_FACTOR * N` snapshots that precede its newest one."""
 
-ValidationResultFinder = Callable[[Catalog], ValidationResult | None]
+ValidationResultFinder = Callable[[SnapshotManifest], ValidationResult | None]
 """Returns the verdict on an unfit snapshot, or None. It is called outside the event loop."""
 
 
 @dataclass(frozen=True, kw_only=True)
 class WindowListing:
     spec: RetrainSpec
-    snapshots: list[Snapshot]
+    snapshots: list[SnapshotManifest]
     """Newest first."""
     location: DataLocation
     marker: str
-    """The file to which `Snapshot.is_marked` refers."""
+    """The file to which `SnapshotManifest.is_marked` refers."""
     ages: list[int]
     """For each of `snapshots`, the number of newer ones, skipped or not, up to the newest."""
     logical_times: dict[str, int]
     """Of the older snapshots."""
     skipped_snapshots: dict[str, str]
     """The cause for each older snapshot that was skipped."""
-    reusable_snapshots: dict[str, Snapshot]
+    reusable_snapshots: dict[str, SnapshotManifest]
     """The `cached_snapshots` for a later window with the same marker and weight column."""
     has_cached_snapshots: bool
     """Only the markers of some older snapshots were checked, so a file that was replaced under them is missed."""
@@ -81,7 +80,7 @@ def list_window(
     spec: RetrainSpec,
     marker: str = "",
     find_verdict: ValidationResultFinder = lambda catalog: None,
-    cached_snapshots: Mapping[str, Snapshot] = {},
+    cached_snapshots: Mapping[str, SnapshotManifest] = {},
     trusts_cache: bool = True,
     other_markers: frozenset[str] = frozenset(),
     table_version: str | None = None,
@@ -99,7 +98,7 @@ def list_window(
         raise InputError(f"window={window_size} needs snapshots.root, in which to find the older snapshots")
     pattern = spec.snapshot_pattern or derive_pattern(spec.snapshot) or ""
     can_recur = parse_logical_time(pattern, spec.snapshot) is None
-    cached_file_count = sum(len(item.files.entries) for name, item in cached_snapshots.items() if name != spec.snapshot)
+    cached_file_count = sum(item.listed_file_count for name, item in cached_snapshots.items() if name != spec.snapshot)
     trusts_cache = trusts_cache and cached_file_count >= MIN_CACHED_FILE_COUNT
     inspector = SnapshotInspector(
         config,
@@ -129,7 +128,7 @@ def list_window(
             if logical_time < (newest_time or 0)
         )
 
-    def resolve_snapshot(name: str) -> Snapshot:
+    def resolve_snapshot(name: str) -> SnapshotManifest:
         assert log is not None
         if spec.settings.label_marker and not has_partition_marker(log, inspector.location, name, marker):
             error_type = InputError if config.trust_listing else IncompleteSnapshotError
@@ -155,10 +154,10 @@ def list_window(
         newest = inspector.list_snapshot(spec.snapshot)
     else:
         newest = inspector.inspect_snapshot(spec.snapshot, spec.manifest)
-    if config.has_root and not (named or log):
+    if config.has_root and not (named or log or inspector.location.is_local):
         for prefix, uri in inspector.location.get_snapshot_uris(spec.snapshot).items():
             # A snapshot that is one file has an empty path, and a site that is down or suspended has no entry.
-            if any(entry.path and entry.path.startswith(prefix) for entry in newest.files.entries):
+            if any(entry.path and entry.path.startswith(prefix) for entry in newest.listed_files):
                 check_remote_ancestors(uri)
     # The absence of a marker means nothing if the writer does not write any.
     trusts_older = window_size > 1 and config.trust_listing and not log and not inspector.has_marker(spec.snapshot)
@@ -166,7 +165,7 @@ def list_window(
     unreplaced_names: set[str] = set()
     trusted_names: set[str] = set()
 
-    def prune_files(snapshot: Snapshot) -> Snapshot:
+    def prune_files(snapshot: SnapshotManifest) -> SnapshotManifest:
         """A request's manifest is the coverage denominator as a whole."""
         return snapshot if spec.manifest else prune_snapshot(inspector.location, snapshot, spec.settings)
 
@@ -182,7 +181,7 @@ def list_window(
                 snapshot = inspector.list_snapshot(name)
             else:
                 snapshot = inspector.inspect_snapshot(
-                    name, requires_listing=bool(newest.files.entries), is_newest=False
+                    name, requires_listing=newest.listed_file_count > 0, is_newest=False
                 )
         except (DataUnavailableError, InputError) as error:
             is_incomplete = isinstance(error, IncompleteSnapshotError)
@@ -195,19 +194,19 @@ def list_window(
             if is_incomplete or is_persistent_error(error) or isinstance(error, InputError):
                 return str(error)
             raise
-        if newest.files.entries and not snapshot.files.entries:
+        if newest.listed_file_count and not snapshot.listed_file_count:
             return f"snapshot {name!r} has no data file"
-        if can_recur and (cause := _describe_other_time(snapshot.catalog, pattern, logical_times[name])):
+        if can_recur and (cause := _describe_other_time(snapshot, pattern, logical_times[name])):
             return cause
         reusable[name] = snapshot
-        if (verdict := find_verdict(snapshot.catalog)) and not verdict.is_replaced:
+        if (verdict := find_verdict(snapshot)) and not verdict.is_replaced:
             unreplaced_names.add(name)
         return verdict.cause if verdict else None
 
     # The snapshots behind a directory that cannot be listed have unknown ages.
     dated_series = takewhile(lambda _: not (unlisted and spec.settings.half_life), series)
     candidates = islice(dated_series, LOOKBACK_FACTOR * window_size)
-    older: list[Snapshot] = []
+    older: list[SnapshotManifest] = []
     ages, logical_times = [0], dict[str, int]()
     skipped: dict[str, str] = {}
     thread_count = 1 if inspector.location.is_local else REMOTE_THREAD_COUNT
@@ -234,7 +233,7 @@ def list_window(
     )
 
 
-def _describe_other_time(catalog: Catalog, pattern: str, unix_time: int) -> str | None:
+def _describe_other_time(catalog: SnapshotManifest, pattern: str, unix_time: int) -> str | None:
     """Return the cause for skipping an older snapshot, unless its manifest states the period of `unix_time`."""
     name, period_start = catalog.snapshot, find_period_start(pattern, unix_time)
     if catalog.stated_time is None:
@@ -287,7 +286,10 @@ class CatalogCache:
         self._listings.pop(key, None)
         self._listings[key] = marker, listing
 
-    def get_snapshots(self, spec: RetrainSpec, marker: str) -> dict[str, Snapshot]:
+    def has_listing(self, target: tuple[str, bool]) -> bool:
+        return target in self._listings
+
+    def get_snapshots(self, spec: RetrainSpec, marker: str) -> dict[str, SnapshotManifest]:
         """Return the most recent listing of each snapshot that was inspected as `spec` would inspect it."""
         return {
             name: snapshot

@@ -161,7 +161,9 @@ class LeaderTerm:
         """If `command` changes nothing, this still confirms that the term is current."""
         await self._save_state(self._compute_state(command))
 
-    async def save_commit(self, retrain: Retrain, commit: Commit, combine_seconds: float) -> None:
+    async def save_commit(
+        self, retrain: Retrain, commit: Commit, combine_seconds: float, seal_digest: str = ""
+    ) -> None:
         """Save a version, its round and its attempt's outcome in one commit.
 
         Raise `StaleRoundError` unless `retrain.attempt` is unfinished, and its `version` is still the stored one.
@@ -169,7 +171,9 @@ class LeaderTerm:
         started_at, coverage = time.monotonic(), commit.model.coverage
         summary = replace(commit.summary, timings=commit.summary.timings | {"combine": combine_seconds})
         overview, attempt = summarize_round(summary, time.time()), retrain.attempt
-        command = commands.CommitRound(retrain.id, attempt.number, overview, commit.outcome, coverage, attempt.version)
+        command = commands.CommitRound(
+            retrain.id, attempt.number, overview, commit.outcome, coverage, attempt.version, seal_digest
+        )
         state, request = self._compute_state(command), retrain.request
         if commit.outcome is not None:
             commit = replace(commit, outcome=decide_outcome(self.state, retrain.id, commit.outcome, coverage))

@@ -19,6 +19,7 @@ from detnewton.formats.settings import TimingSettings
 from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
 from detnewton.nodes.coordinator.retrains.served_columns import add_unsampled_columns
+from detnewton.nodes.coordinator.retrains.stored_tables import StoredTable
 from detnewton.nodes.transport.hub import Hub
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.training.retrain.commit import CommitDraft
@@ -78,6 +79,7 @@ class MachineDriver:
         self.progress: Progress | None = None
         self._decision: CloseRound | Finish | None = None
         self.has_decision = asyncio.Event()
+        self.has_sent_request = asyncio.Event()
         self._hub = hub
         self._planner = planner
         self._timing = timing
@@ -152,12 +154,17 @@ class MachineDriver:
         """Call it before an outcome is saved: the last `progress` keeps the errors of the workers, and may be old."""
         self.progress = await self.call_machine(lambda machine: machine.get_progress(time.monotonic()))
 
+    @property
+    def has_planned(self) -> bool:
+        """Whether an earlier retrain of this term has used the same planner, which then has that one's tables."""
+        return self._planner.retrain_count > 0
+
+    async def adopt_tables(self, tables: list[StoredTable]) -> None:
+        for table in tables:
+            await asyncio.get_running_loop().run_in_executor(_EXECUTOR, self._planner.adopt_table, *table)
+
     async def run(self, machine_type: type[RetrainMachine], start: RetrainStart, files: FileWatcher) -> None:
         """Runs until it is cancelled."""
-        for snapshot, table, settings, worker_count in files.take_restored_snapshots():
-            if not start.table_blobs:  # A resumed retrain adopts the tables of its own checkpoint.
-                adopt_table = partial(self._planner.adopt_table, snapshot.catalog, settings, table, worker_count)
-                await asyncio.get_running_loop().run_in_executor(_EXECUTOR, adopt_table)
         start = dataclasses.replace(await add_unsampled_columns(start, files), priority=self._priority)
         arguments = start, self._timing, self._planner, len(self._hub.get_workers()), time.monotonic()
         machine = await asyncio.get_running_loop().run_in_executor(_EXECUTOR, machine_type, *arguments)
@@ -193,6 +200,7 @@ class MachineDriver:
                                 await asyncio.sleep(0)
                     case Broadcast(request, reference_blob):
                         self._hub.set_request(replace(request, slot=self._planner.slot), reference_blob)
+                        self.has_sent_request.set()
                     case Reply(replies):
                         self._send_replies(replies)
                     case Measure():

@@ -11,11 +11,11 @@ from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
 from detnewton.control.state import FileSet, Retrain
 from detnewton.datasets import listing as data_listing
-from detnewton.datasets.markers import MarkerIdentities, has_withdrawn_marker
+from detnewton.datasets.markers import has_withdrawn_marker
 from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.formats.catalog import Window
 from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX
+from detnewton.formats.snapshot_manifest import MarkerIdentities, Window
 from detnewton.formats.splits import FileEntry, Split, SplitSize
 from detnewton.loading.feature_names import find_feature_names, merge_id_columns, select_schema_files
 from detnewton.model.id_types import StoredIdColumn
@@ -29,7 +29,6 @@ from detnewton.nodes.coordinator.inputs.snapshots import (
     IncompleteSnapshotError,
     create_location,
 )
-from detnewton.nodes.coordinator.inputs.stored_window import RestoredSnapshot
 from detnewton.nodes.coordinator.inputs.window import WindowListing
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.readers.errors import DataUnavailableError, translate_read_errors
@@ -76,7 +75,7 @@ class FileWatcher:
 
     async def wait_for_window(self) -> Window | None:
         """Return the window of the attempt, or None if `changed_files` is set instead."""
-        listing = self._term.lister.find_seal(self._retrain)
+        listing = await self._term.lister.find_seal(self._term.state, self._retrain)
         if self._files.table_version:
             return await self._wait_for_table(listing)
         while listing is None:
@@ -116,8 +115,8 @@ class FileWatcher:
         """Set `changed_files` to the table's latest version, if the log or a file of the attempt's one is deleted."""
 
         def has_deleted_file(listing: WindowListing, latest: WindowListing) -> bool:
-            paths = {entry.path for item in latest.snapshots for entry in item.files.entries}
-            entries = (entry for item in listing.snapshots for entry in item.files.entries if entry.path not in paths)
+            paths = {entry.path for item in latest.snapshots for entry in item.listed_files}
+            entries = (entry for item in listing.snapshots for entry in item.listed_files if entry.path not in paths)
             files = (self.locate_file("", entry) for entry in entries)
             with translate_read_errors("a file of the table"):
                 return any(file.store.find_file(file.path) is None for file in files)
@@ -193,9 +192,6 @@ class FileWatcher:
                     if await run_in_daemon_thread(has_withdrawn_marker, *arguments):
                         self.require_reseal()
 
-    def take_restored_snapshots(self) -> list[RestoredSnapshot]:
-        return self._term.lister.take_restored_snapshots(self._retrain.request.model)
-
     def measure_split(self, snapshot: str, split: Split) -> SplitSize:
         """Read the size of a split that no worker has loaded. This blocks."""
         return data_listing.measure_catalog_split(self._location, snapshot, split, self._retrain.request.settings)
@@ -253,13 +249,13 @@ class FileWatcher:
         return False
 
     def _has_lost_files(self, listing: WindowListing) -> bool:
-        return len(listing.snapshots[0].files.entries) < self._files.file_count
+        return listing.snapshots[0].listed_file_count < self._files.file_count
 
     def _set_waiting_reason(self, cause: Exception | str) -> None:
         self.waiting_reason = f"{SNAPSHOT_WAIT_PREFIX}{cause}"
 
     async def _build_window(self, listing: WindowListing) -> Window:
-        spec, entries = build_attempt_spec(self._retrain, listing), listing.snapshots[0].files.entries
+        spec, entries = build_attempt_spec(self._retrain, listing), listing.snapshots[0].listed_files
 
         def read_feature_names() -> tuple[list[str], list[str], list[StoredIdColumn]]:
             selected = select_schema_files(entries, lambda entry: entry.byte_count, spec.settings)
@@ -269,10 +265,10 @@ class FileWatcher:
             )
             older_files = [
                 data_listing.locate_file(
-                    self._location, item.catalog.snapshot, max(item.files.entries, key=attrgetter("byte_count"))
+                    self._location, item.snapshot, max(item.listed_files, key=attrgetter("byte_count"))
                 )
                 for item in listing.snapshots[1:]
-                if id_columns and item.files.entries
+                if id_columns and item.listed_files
             ]
             return names, unselected_names, merge_id_columns(id_columns, files, older_files, settings)
 
@@ -289,11 +285,10 @@ class FileWatcher:
                 (names, unselected_names, id_columns), byte_count = await asyncio.gather(
                     run_in_daemon_thread(read_feature_names), run_in_daemon_thread(measure_row_group)
                 )
-        if not names and listing.snapshots[0].catalog.has_declared_files:  # No worker lists them.
+        if not names and listing.snapshots[0].has_declared_files:  # No worker lists them.
             names, unselected_names, id_columns = await run_in_daemon_thread(read_feature_names)
-        catalogs = [snapshot.catalog for snapshot in listing.snapshots]
         return Window(
-            catalogs=catalogs,
+            catalogs=listing.snapshots,
             feature_names=names or None,
             unselected_names=unselected_names if names else None,
             stored_id_columns=id_columns if names else None,
@@ -303,12 +298,12 @@ class FileWatcher:
 
 
 def _list_digests(listing: WindowListing) -> list[tuple[str, dict[str, str]]]:
-    return [(snapshot.catalog.digest, snapshot.catalog.change_digests) for snapshot in listing.snapshots]
+    return [(snapshot.digest, snapshot.change_digests) for snapshot in listing.snapshots]
 
 
 def _find_deleted_files(submitted: WindowListing, current: WindowListing) -> list[FileEntry] | None:
     """Return the files that the newest snapshot has lost, or None if the windows differ in any other file."""
-    submitted_files, current_files = (set(listing.snapshots[0].files.entries) for listing in (submitted, current))
+    submitted_files, current_files = (set(listing.snapshots[0].listed_files) for listing in (submitted, current))
     if _list_digests(submitted)[1:] != _list_digests(current)[1:] or not current_files < submitted_files:
         return None
     return list(submitted_files - current_files)

@@ -16,6 +16,7 @@ from detnewton.concurrency.tasks import (
     run_in_background,
     run_in_daemon_thread,
     run_until_first_exit,
+    start_task,
     wait_for_event,
     wait_for_first,
 )
@@ -29,6 +30,7 @@ from detnewton.errors import DetnewtonError, InputError, MissingClassError
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.splits import FileEntry
 from detnewton.nodes.coordinator.inputs.listing import build_attempt_spec, identify_files, identify_snapshots
+from detnewton.nodes.coordinator.inputs.stored_seals import EncodedSeal
 from detnewton.nodes.coordinator.inputs.window import WindowListing
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.nodes.coordinator.retrains.admission import MemoryAdmission, MemoryRequest
@@ -36,6 +38,7 @@ from detnewton.nodes.coordinator.retrains.driver import MachineDriver
 from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
 from detnewton.nodes.coordinator.retrains.gate_inputs import read_review_context
 from detnewton.nodes.coordinator.retrains.sampling_conflicts import find_sampling_conflicts
+from detnewton.nodes.coordinator.retrains.stored_tables import read_stored_tables
 from detnewton.storage.log.entry import Channel
 from detnewton.training.retrain.commit import CommitDraft
 from detnewton.training.retrain.instructions import CloseRound, Commit, Finish
@@ -83,6 +86,7 @@ class RetrainRunner:
         self._files: FileWatcher | None = None
         self._publication: tuple[int, float] | None = None
         """The published version and its monotonic time, once only the renewal remains."""
+        self._seal: asyncio.Task[EncodedSeal] | None = None
         self._error: Exception | None = None
         self._delay_time = self._first_round_time = math.inf
         self._activity_time = self._planning_time = -math.inf
@@ -252,11 +256,24 @@ class RetrainRunner:
                 thread_count=count_cores(),
                 **msgspec.structs.asdict(resume),
             )
+            if not (start.table_blobs or self._driver.has_planned):  # A resumed retrain has its checkpoint's tables.
+                await self._driver.adopt_tables(
+                    await read_stored_tables(term.log, resume.previous_checkpoint, window.catalogs[1:])
+                )
+            self._seal = start_task(self._encode_seal(files.listing))
             await run_until_first_exit(
                 self._driver.run(RetrainMachine, start, files), files.run(self._is_stalled), self._resume_silence()
             )
         except Exception as error:
             self._error = error
+        finally:
+            if self._seal and not self._driver.has_sent_request.is_set():
+                self._seal.cancel()
+
+    async def _encode_seal(self, listing: WindowListing) -> EncodedSeal:
+        """Encode the seal while the workers load their rows, and not while they wait for the plan."""
+        await self._driver.has_sent_request.wait()
+        return await run_in_daemon_thread(self._term.lister.codec.encode_seal, listing)
 
     async def _resume_silence(self) -> None:
         """Runs until it is cancelled."""
@@ -319,7 +336,7 @@ class RetrainRunner:
     def _find_failed_snapshots(self, listing: WindowListing) -> dict[str, ValidationResult]:
         if self._term.config.snapshots.independent_windows:
             return {}
-        request, catalogs = self.retrain.request, (snapshot.catalog for snapshot in listing.snapshots[1:])
+        request, catalogs = self.retrain.request, (snapshot for snapshot in listing.snapshots[1:])
         return find_failures(self._term.state.get_model(request.model), request.settings, catalogs)
 
     async def _skip_snapshots(self, listing: WindowListing, error: UnfitSnapshotsError) -> None:
@@ -396,12 +413,16 @@ class RetrainRunner:
         elif not self.is_renewing:
             await self._driver.refresh_progress()
         commit = await run_in_daemon_thread(draft.encode_record, self._term.config.history.max_vector_bytes > 0)
+        assert self._seal is not None
+        seal = await self._seal
+        dependency_digests = sorted({*commit.dependency_digests, *seal.blobs})
+        commit = replace(commit, blobs=commit.blobs | seal.blobs, dependency_digests=dependency_digests)
         if commit.outcome is not None:
             commit = replace(commit, outcome=self._report_omissions(commit.outcome))
         if self.is_renewing:
             await self._term.save_renewal(commit, self.retrain.request.model, combine_seconds)
         else:
-            await self._term.save_commit(self.retrain, commit, combine_seconds)
+            await self._term.save_commit(self.retrain, commit, combine_seconds, seal.digest)
             self.retrain = replace(self.retrain, attempt=replace(self.retrain.attempt, version=commit.model.version))
             self._first_round_time = min(self._first_round_time, time.monotonic())
             if commit.outcome is None:
@@ -428,7 +449,7 @@ class RetrainRunner:
 
 def _build_verdicts(listing: WindowListing, causes: dict[str, str]) -> dict[str, ValidationResult]:
     """`causes` are those of the older snapshots of `listing` that cannot be used under its settings."""
-    settings, catalogs = listing.spec.settings, {item.catalog.snapshot: item.catalog for item in listing.snapshots}
+    settings, catalogs = listing.spec.settings, {item.snapshot: item for item in listing.snapshots}
     digest = compute_settings_digest(settings)
     return {
         name: ValidationResult(compute_snapshot_key(catalogs[name], settings), cause, settings_digest=digest)

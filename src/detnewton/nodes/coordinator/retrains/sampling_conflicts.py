@@ -10,9 +10,9 @@ from detnewton.control.snapshots import find_rate_conflicts, list_unconfirmed_co
 from detnewton.control.state import ClusterState, TrainingRequest
 from detnewton.datasets.listing import DataLocation, locate_file
 from detnewton.formats.settings import DataSettings
+from detnewton.formats.snapshot_manifest import SnapshotManifest
 from detnewton.loading.feature_names import select_schema_files
 from detnewton.model.cell_text import fold_name
-from detnewton.nodes.coordinator.inputs.snapshots import Snapshot
 from detnewton.nodes.coordinator.inputs.window import REMOTE_THREAD_COUNT, WindowListing
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.readers.tables import open_table
@@ -27,7 +27,7 @@ async def find_sampling_conflicts(
     state: ClusterState, request: TrainingRequest, listing: WindowListing
 ) -> dict[str, str]:
     """Return `find_rate_conflicts`. An interrupted attempt may have named a column that a snapshot's files lack."""
-    snapshots = {item.catalog.snapshot: item for item in listing.snapshots[1:]}
+    snapshots = {item.snapshot: item for item in listing.snapshots[1:]}
     times = {name: listing.logical_times[name] for name in snapshots}
     causes = find_rate_conflicts(state, request, times)
     if not (causes and (columns := frozenset(list_unconfirmed_columns(state, request)))):
@@ -48,12 +48,12 @@ async def find_sampling_conflicts(
 
 
 def _find_absent_columns(
-    location: DataLocation, snapshot: Snapshot, settings: DataSettings, columns: Collection[str]
+    location: DataLocation, snapshot: SnapshotManifest, settings: DataSettings, columns: Collection[str]
 ) -> frozenset[str]:
     """Return the `columns` that none of the sampled files has. Every file with rows needs a weight and an offset."""
     present_names: set[str] = set()
-    entries = select_schema_files(snapshot.files.entries, attrgetter("byte_count"), settings)
+    entries = select_schema_files(snapshot.listed_files, attrgetter("byte_count"), settings)
     for entry in entries[:MAX_CHECKED_FILE_COUNT]:
-        table = open_table(locate_file(location, snapshot.catalog.snapshot, entry), settings, input_names=columns)
+        table = open_table(locate_file(location, snapshot.snapshot, entry), settings, input_names=columns)
         present_names.update(map(fold_name, table.schema.names))
     return frozenset(column for column in columns if present_names and fold_name(column) not in present_names)

@@ -15,7 +15,7 @@ async def add_unsampled_columns(start: RetrainStart, files: FileWatcher) -> Retr
     window, spec, searched_names = start.window, start.spec, start.list_optional_served_names()
     if not (searched_names and files.listing and window.feature_names and window.unselected_names is not None):
         return start
-    data_files = (files.locate_file(spec.snapshot, entry) for entry in files.listing.snapshots[0].files.entries)
+    data_files = (files.locate_file(spec.snapshot, entry) for entry in files.listing.snapshots[0].listed_files)
     sampled_names = [*window.feature_names, *window.unselected_names]
     arguments = data_files, spec.settings.get_data_settings(), searched_names, sampled_names
     names = await run_in_daemon_thread(find_unsampled_names, *arguments)
