@@ -130,7 +130,7 @@ def time_planning(root, file_count, window):
     config, start_time = SnapshotSettings(root=root, completion="job-commit"), time.perf_counter()
     name, _ = find_newest_snapshot(create_location(config), "_SUCCESS", PATTERN, None)
     spec = RetrainSpec(snapshot=name, manifest=[], settings=TrainingSettings(window=window), snapshot_pattern=PATTERN)
-    assert [len(item.files.entries) for item in list_window(config, spec).snapshots] == [file_count] * window
+    assert [len(item.listed_files) for item in list_window(config, spec).snapshots] == [file_count] * window
     return time.perf_counter() - start_time
 
 

@@ -20,12 +20,12 @@ def run_listing(config, snapshot="hour-1", *, marker="", manifest=(), **settings
 
 
 def get_names(listing):
-    return [snapshot.catalog.snapshot for snapshot in listing.snapshots]
+    return [snapshot.snapshot for snapshot in listing.snapshots]
 
 
 def describe_shards(config, *arguments, **options):
     """Return each shard's file count (None if the workers must list it), and its exact row count or its bound."""
     return {
         shard.shard: (shard.files and len(shard.files), "<=" if shard.is_upper_bound else "==", shard.size.row_count)
-        for shard in run_listing(config, *arguments, **options).snapshots[0].catalog.shards
+        for shard in run_listing(config, *arguments, **options).snapshots[0].shards
     }

@@ -5,9 +5,9 @@ import itertools
 import numpy as np
 import pytest
 
-from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings
+from detnewton.formats.snapshot_manifest import SnapshotManifest, Window
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.objective.profile import SplitProfile
 from detnewton.optimizer.task import Contribution
@@ -29,7 +29,9 @@ class Exchange:
     def __init__(self, workers, **settings):
         spec = RetrainSpec(snapshot="hour", manifest=[], settings=TrainingSettings(**settings))
         shards = [ShardExpectation(age=0, shard=file.shard, files=[file]) for file in FILES]
-        catalog = Catalog(snapshot="hour", shards=shards, digest="digest", change_digests={"": "digest"})
+        catalog = SnapshotManifest.from_shards(
+            snapshot="hour", shards=shards, digest="digest", change_digests={"": "digest"}
+        )
         start = RetrainStart(
             retrain_id="id", spec=spec, window=Window(catalogs=[catalog], feature_names=["c"]), epoch=1
         )

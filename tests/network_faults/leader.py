@@ -3,8 +3,8 @@
 import time
 
 from detnewton.datasets.listing import DataLocation, compute_change_digest, compute_site_digests, list_snapshot_files
-from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings
+from detnewton.formats.snapshot_manifest import SnapshotManifest, Window
 from detnewton.formats.splits import ShardExpectation
 from detnewton.training.retrain.instructions import Allocate, Broadcast, CloseRound, Measure, Reply
 from detnewton.training.retrain.machine import RetrainMachine, RetrainStart
@@ -34,7 +34,9 @@ class InMemoryLeader(RecordingReplica):
         files = list_snapshot_files(DataLocation(str(snapshot_directory.parent)), spec.snapshot)
         shards = [ShardExpectation(age=0, shard=entry.shard, files=[entry]) for entry in files]
         digests = compute_site_digests(files, compute_change_digest)
-        catalog = Catalog(snapshot=spec.snapshot, shards=shards, digest="digest", change_digests=digests)
+        catalog = SnapshotManifest.from_shards(
+            snapshot=spec.snapshot, shards=shards, digest="digest", change_digests=digests
+        )
         start = RetrainStart(
             retrain_id="retrain", spec=spec, window=Window(catalogs=[catalog], feature_names=None), epoch=1
         )

@@ -4,6 +4,7 @@ import json
 import os
 from contextlib import nullcontext
 
+import msgspec
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -57,7 +58,8 @@ def test_stored_manifest_takes_precedence_over_the_files(tmp_path):
     entries = [*build_manifest(str(tmp_path), WEIGHTED), ManifestEntry(shard="remote", row_count=5, weight_sum=2.5)]
     write_manifest(str(tmp_path), WEIGHTED, entries)
 
-    assert read_manifest_file(str(tmp_path)).decode_entries(WEIGHTED) == entries
+    decoded = read_manifest_file(str(tmp_path)).decode_entries(WEIGHTED)
+    assert msgspec.to_builtins(decoded.entries) == msgspec.to_builtins(entries)
     assert json.loads((tmp_path / "_manifest.json").read_text())["format_version"] == 4
     assert sorted(path.name for path in tmp_path.iterdir()) == ["_manifest.json", "a.parquet"]
 

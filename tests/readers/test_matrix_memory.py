@@ -12,8 +12,8 @@ import pytest
 from detnewton.cache.matrix_memory import MAX_MATRIX_SHARE, check_matrix_bytes, estimate_matrix_bytes
 from detnewton.cache.pipeline import ColumnKey, SplitPipeline
 from detnewton.errors import MemoryLimitError
-from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.settings import DataSettings, RetrainSpec, TimingSettings, TrainingSettings
+from detnewton.formats.snapshot_manifest import SnapshotManifest, Window
 from detnewton.formats.splits import ShardExpectation
 from detnewton.loading.split_reader import check_batch_bytes
 from detnewton.model.encoding import Encoding, InputColumn
@@ -132,7 +132,11 @@ def test_matrices_are_reserved_in_full_or_refused(memory_limit):
 def test_rows_leave_memory_for_the_hessians(l1):
     """One Hessian of 4,000 features takes 128 MB."""
     spec = RetrainSpec(snapshot="hour", manifest=[], settings=TrainingSettings(l1=l1))
-    window = Window(catalogs=[Catalog(snapshot="hour", shards=[ShardExpectation(age=0, shard="a")], digest="catalog")])
+    window = Window(
+        catalogs=[
+            SnapshotManifest.from_shards(snapshot="hour", shards=[ShardExpectation(age=0, shard="a")], digest="catalog")
+        ]
+    )
     start = RetrainStart(retrain_id="id", spec=spec, window=window, epoch=1)
     has_local_steps = RetrainMachine(start, TimingSettings(), Planner(), 2, 0.0).assignment.has_local_steps
     pipeline = SplitPipeline(4 * 10**9, 2, lambda: None)

@@ -283,7 +283,9 @@ def test_object_store_gives_the_same_results_as_a_local_copy(bucket):
     assert entries == build_manifest(str(local), settings)
     assert read_manifest_file(remote) is None
     write_manifest(remote, settings, entries)
-    assert read_manifest_file(remote).decode_entries(settings) == entries
+    assert msgspec.to_builtins(read_manifest_file(remote).decode_entries(settings).entries) == msgspec.to_builtins(
+        entries
+    )
     for shard in "a", "site=eu", "vectors":
         assert summarize_shard(remote, shard, settings) == summarize_shard(local, shard, settings)
     for content in b"", b"PAR1", encode_table("a.parquet")[:-1]:

@@ -1,9 +1,9 @@
 """A state machine whose shards are only on the workers' disks, and whose workers' messages a test writes."""
 
-from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.fingerprints import get_byte_count
 from detnewton.formats.registrations import RegistrationContext
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings
+from detnewton.formats.snapshot_manifest import SnapshotManifest, Window
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.training.retrain.instructions import Reply, SaveRegistrations
 from detnewton.training.retrain.machine import RetrainMachine, RetrainStart
@@ -42,7 +42,10 @@ class PrivateDiskRetrain:
             ShardExpectation(age=0, shard="large", size=SplitSize(990, 990.0), is_upper_bound=not is_large_exact),
             ShardExpectation(age=0, shard="s", size=SplitSize(10, 10.0), **fields),
         ]
-        window = Window(catalogs=[Catalog(snapshot="hour", shards=shards, digest=catalog_digest)], feature_names=["x"])
+        window = Window(
+            catalogs=[SnapshotManifest.from_shards(snapshot="hour", shards=shards, digest=catalog_digest)],
+            feature_names=["x"],
+        )
         spec = RetrainSpec(snapshot="hour", manifest=[], settings=TrainingSettings())
         start = RetrainStart(
             retrain_id="id", spec=spec, window=window, epoch=1, registrations=stored or {}, registration_context=context

@@ -10,11 +10,11 @@ import numpy as np
 
 from detnewton.datasets.synthetic.rows import generate_shard
 from detnewton.errors import InputError
-from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.registrations import RegistrationContext
 from detnewton.formats.reports import Outcome, RetrainState, RoundKind
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings, compute_decay
+from detnewton.formats.snapshot_manifest import SnapshotManifest, Window
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.training.retrain.instructions import (
     Allocate,
@@ -334,7 +334,9 @@ class Simulation:
         ]
         digest, digests = str(hash(encode_value(shards))), {"": "listed"} if self._is_listed else {}
         name = self._snapshots[age]
-        return Catalog(snapshot=name, shards=shards, digest=digest, site_digests=digests, change_digests=digests)
+        return SnapshotManifest.from_shards(
+            snapshot=name, shards=shards, digest=digest, site_digests=digests, change_digests=digests
+        )
 
     def _list_fingerprints(self, age, entries):
         """Files with a modelled size are too large for the leader to hash, so a manifest has their fingerprints."""

@@ -1,7 +1,7 @@
 """Round 0, on the state machine alone."""
 
-from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings
+from detnewton.formats.snapshot_manifest import SnapshotManifest, Window
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.training.retrain.instructions import Allocate, Broadcast
 from detnewton.training.retrain.machine import RetrainMachine, RetrainStart
@@ -17,7 +17,9 @@ def poll_instructions(machine, now):
 def test_progress_is_available_directly_after_a_packed_split_is_unpacked():
     files = [FileEntry(0, "shard", f"shard/{index:03}.parquet", 10**4, True) for index in range(100)]
     shard = ShardExpectation(age=0, shard="shard", files=files, size=SplitSize(), is_upper_bound=True)
-    catalog = Catalog(snapshot="hour-0", shards=[shard], digest="digest", change_digests={"": "listed"})
+    catalog = SnapshotManifest.from_shards(
+        snapshot="hour-0", shards=[shard], digest="digest", change_digests={"": "listed"}
+    )
     spec = RetrainSpec(snapshot="hour-0", manifest=[], settings=TrainingSettings(missing="indicator"))
     start = RetrainStart(retrain_id="id", spec=spec, window=Window(catalogs=[catalog], feature_names=["x"]), epoch=1)
     machine, sender = RetrainMachine(start, TimingSettings(), Planner(), 1, 0.0), {"retrain_id": "id", "worker": "w"}

@@ -3,8 +3,8 @@
 import random
 from types import SimpleNamespace
 
-from detnewton.formats.catalog import Catalog
 from detnewton.formats.registrations import RegistrationContext
+from detnewton.formats.snapshot_manifest import SnapshotManifest
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.training.scheduler.comparison import SnapshotComparison
 from detnewton.training.scheduler.messages import FileInventory, ShardFingerprints, SnapshotFingerprints
@@ -19,7 +19,7 @@ def draw_comparison(generator):
         return generator.random() < probability
 
     shard = ShardExpectation(age=0, shard="a", size=SplitSize(10), file_fingerprints=MANIFEST)
-    catalog = Catalog(snapshot="hour", digest="", shards=[shard])
+    catalog = SnapshotManifest.from_shards(snapshot="hour", digest="", shards=[shard])
     comparison = SnapshotComparison(catalog, {}, ShardRegistry(catalog, None, RegistrationContext()))
     for index in range(generator.randint(1, 3)):
         worker = Worker(f"worker-{index}", "site", *(("a", is_drawn(0.5)) if is_drawn() else (None, False)))

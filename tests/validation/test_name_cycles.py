@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from detnewton.formats.catalog import Catalog
 from detnewton.formats.content_digests import compute_content_digest
 from detnewton.formats.settings import RetrainSpec
+from detnewton.formats.snapshot_manifest import SnapshotManifest
 from detnewton.validation.baseline import TrainedSnapshot
 from detnewton.validation.ledger import compute_content_key, compute_snapshot_key
 from detnewton.validation.review import start_review
@@ -20,7 +20,10 @@ SAME_KEY = expect_known_issue("only a change under the served model's newest nam
 
 class PrivateDiskTrainer(Trainer):
     def create_review(self, window, context):
-        catalogs = [Catalog(snapshot=f"hour-{hour.number % 24:02d}", shards=[], digest="catalog") for hour in window]
+        catalogs = [
+            SnapshotManifest.from_shards(snapshot=f"hour-{hour.number % 24:02d}", shards=[], digest="catalog")
+            for hour in window
+        ]
         spec = RetrainSpec(
             snapshot=catalogs[0].snapshot,
             manifest=[],
@@ -92,7 +95,9 @@ def test_accepted_hours_have_the_keys_of_their_catalogs(window):
     """After a rollback, release 0.5.0 replaces a partial hour's click rate only if the keys are equal."""
     trainer = PrivateDiskTrainer(window=window)
     trainer.publish_hours(*map(draw_hour, (0, 12)))
-    catalogs = [Catalog(snapshot=name, shards=[], digest="catalog") for name in ("hour-00", "hour-12")]
+    catalogs = [
+        SnapshotManifest.from_shards(snapshot=name, shards=[], digest="catalog") for name in ("hour-00", "hour-12")
+    ]
     expected = [compute_snapshot_key(catalog, trainer.settings) for catalog in catalogs]
     assert [item.key for item in trainer.baseline.traffic] == expected
 

@@ -6,9 +6,9 @@ from functools import cached_property
 import numpy as np
 from msgspec.structs import replace
 
-from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.settings import RetrainSpec, TrainingSettings, compute_decay
+from detnewton.formats.snapshot_manifest import SnapshotManifest
 from detnewton.formats.splits import SplitSummary
 from detnewton.numerics.split_rows import build_split_rows
 from detnewton.optimizer.model_builder import build_model
@@ -92,7 +92,10 @@ class Trainer:
 
     def create_review(self, window, context):
         settings, names = self.settings, window[0].feature_names
-        catalogs = [Catalog(snapshot=f"hour-{hour.number}", shards=[], digest=str(id(hour))) for hour in window]
+        catalogs = [
+            SnapshotManifest.from_shards(snapshot=f"hour-{hour.number}", shards=[], digest=str(id(hour)))
+            for hour in window
+        ]
         spec = RetrainSpec(snapshot=catalogs[0].snapshot, manifest=[], settings=settings, logical_time=window[0].number)
         return start_review(catalogs, spec, names, None, context)
 

@@ -6,11 +6,11 @@ Losing one is safe: a snapshot enters a model only after a `Review` has accepted
 import msgspec
 
 from detnewton.errors import DetnewtonError
-from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.content_digests import WorkerFingerprints, compute_content_digest
 from detnewton.formats.reports import FailedCheck
 from detnewton.formats.settings import TrainingSettings
+from detnewton.formats.snapshot_manifest import ShardSource, SnapshotManifest
 
 MAX_CAUSE_LENGTH = 300
 
@@ -32,7 +32,7 @@ class ValidationResult(msgspec.Struct, frozen=True, array_like=True):
         """The snapshot's own retrain failed on its input. The cause may lie outside of what `key` covers."""
         return self.is_replaced and bool(self.settings_digest)
 
-    def applies_to(self, catalog: Catalog, settings: TrainingSettings) -> bool:
+    def applies_to(self, catalog: SnapshotManifest, settings: TrainingSettings) -> bool:
         is_same_content = self.key == compute_snapshot_key(catalog, settings)
         return is_same_content and self.settings_digest in ("", compute_settings_digest(settings))
 
@@ -50,21 +50,23 @@ class UnfitSnapshotsError(DetnewtonError):
         self.failed_check = failed_check
 
 
-def compute_snapshot_key(catalog: Catalog, settings: TrainingSettings) -> str:
+def compute_snapshot_key(catalog: SnapshotManifest, settings: TrainingSettings) -> str:
     """The key changes with the files' identities. It ignores the manifest, unless nothing else describes the files."""
     content = sorted(catalog.site_digests.items()) or catalog.digest
     roles = settings.label, settings.weight, *([settings.where] if settings.where else [])
     return compute_digest(encode_value((catalog.snapshot, content, *roles)))[:16]
 
 
-def has_content_key(catalog: Catalog) -> bool:
+def has_content_key(catalog: SnapshotManifest) -> bool:
     """Return whether `compute_snapshot_key` changes if any shard is rewritten, also on the workers' own disks."""
     if catalog.site_digests:
         return catalog.is_listed
-    return all(shard.fingerprint or shard.file_fingerprints for shard in catalog.shards)
+    shards = catalog.shard_columns
+    pairs = zip(shards.fingerprints, shards.sources, strict=True)
+    return all(fingerprint or source is ShardSource.PRODUCER for fingerprint, source in pairs)
 
 
-def compute_content_key(catalog: Catalog, settings: TrainingSettings, fingerprints: WorkerFingerprints) -> str:
+def compute_content_key(catalog: SnapshotManifest, settings: TrainingSettings, fingerprints: WorkerFingerprints) -> str:
     """Return `compute_snapshot_key`, extended by the content that only workers have stated, if there is any."""
     key, content = compute_snapshot_key(catalog, settings), compute_content_digest([fingerprints])
     return f"{key}:{content[:16]}" if content else key

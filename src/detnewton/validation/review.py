@@ -6,11 +6,11 @@ from collections.abc import Sequence
 import msgspec
 from msgspec.structs import replace
 
-from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.content_digests import has_changed_shard
 from detnewton.formats.reports import FailedCheck
 from detnewton.formats.settings import RetrainSpec, TrainingSettings
+from detnewton.formats.snapshot_manifest import SnapshotManifest
 from detnewton.formats.snapshot_pattern import find_last_period, is_wrapping
 from detnewton.model.encoding import Encoding, group_feature_names
 from detnewton.optimizer.responses import Response, get_part_key
@@ -222,7 +222,7 @@ def _find_logical_times(names: list[str], spec: RetrainSpec) -> dict[int, int]:
 
 
 def start_review(
-    catalogs: list[Catalog],
+    catalogs: list[SnapshotManifest],
     spec: RetrainSpec,
     feature_names: list[str],
     encoding: Encoding | None,

@@ -8,8 +8,8 @@ from itertools import groupby
 import numpy as np
 
 from detnewton.errors import InputError
-from detnewton.formats.catalog import Window
 from detnewton.formats.settings import TimingSettings
+from detnewton.formats.snapshot_manifest import Window
 from detnewton.model.id_types import StoredIdColumn
 from detnewton.objective.column_patterns import merge_columns
 from detnewton.training.retrain.coverage import Coverage

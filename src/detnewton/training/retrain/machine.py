@@ -17,12 +17,12 @@ import msgspec
 import numpy as np
 
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.formats.catalog import Window
 from detnewton.formats.codec import FORMAT_VERSION, compute_digest, encode_value
 from detnewton.formats.content_digests import compute_content_digest
 from detnewton.formats.registrations import RegistrationContext, SnapshotRegistration
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSettings
+from detnewton.formats.snapshot_manifest import Window
 from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.model import Model
 from detnewton.model.encoding import Encoding

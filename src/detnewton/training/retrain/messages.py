@@ -68,7 +68,7 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     attempt: int = 1
     """Of the retrain. The workers' files may have been repaired since the previous one. 0 for a probe."""
     change_digests: list[dict[str, str]] = []
-    """By age: `Catalog.change_digests`. A worker lists a snapshot for which they are empty."""
+    """By age: `SnapshotManifest.change_digests`. A worker lists a snapshot for which they are empty."""
     has_declared_files: bool = False
     """The leader's entries alone describe the files, so no worker lists them."""
     needs_feature_names: bool = False
@@ -81,7 +81,7 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     sequential_fingerprint_snapshots: list[str] = []
     """Those whose manifest has sequential fingerprints."""
     expected_fingerprint_snapshots: list[str] = msgspec.field(default_factory=list, name="authority_snapshots")
-    """Those with `Catalog.has_expected_fingerprints`. A copy of them is hashed only when it is loaded."""
+    """Those with `SnapshotManifest.has_expected_fingerprints`. A copy of them is hashed only when it is loaded."""
     has_local_steps: bool = True
     """Whether workers may be asked for their own Newton steps, for which they reserve more matrices."""
     searched_names: list[str] = []
@@ -244,7 +244,7 @@ class ListingReport(msgspec.Struct, frozen=True, tag=True):
     snapshot: str
     site: str | None
     change_digests: dict[str, str] | None
-    """As in `Catalog`. None if the worker cannot list the root."""
+    """As in `SnapshotManifest`. None if the worker cannot list the root."""
 
 
 WorkerMessage = Inventory | FingerprintReport | WorkerProgress | ListingReport | Submission

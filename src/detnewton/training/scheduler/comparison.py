@@ -9,10 +9,10 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from detnewton.formats.block_lists import select_regions
-from detnewton.formats.catalog import Catalog
 from detnewton.formats.content_digests import WorkerFingerprints
 from detnewton.formats.fingerprints import get_byte_count
 from detnewton.formats.registrations import needs_registration
+from detnewton.formats.snapshot_manifest import SnapshotManifest
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.training.scheduler.messages import FileInventory, ShardFingerprints, SnapshotFingerprints
 from detnewton.training.scheduler.readers import list_shard_names
@@ -28,7 +28,9 @@ _NO_VERIFICATION = ShardVerification()
 class SnapshotComparison:
     """For one retrain. It compares a shard again when something about it has changed."""
 
-    def __init__(self, catalog: Catalog, root_hashes: dict[FileEntry, RootHash], registry: ShardRegistry) -> None:
+    def __init__(
+        self, catalog: SnapshotManifest, root_hashes: dict[FileEntry, RootHash], registry: ShardRegistry
+    ) -> None:
         """`root_hashes` are the leader's successful results. They outlive the retrain."""
         self.catalog = catalog
         self.registry = registry

@@ -7,8 +7,8 @@ from collections.abc import Collection, Iterable
 
 import numpy as np
 
-from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.settings import DataSettings
+from detnewton.formats.snapshot_manifest import SnapshotManifest, Window
 from detnewton.formats.split_table import ShardRecord, SplitRecord
 from detnewton.formats.splits import FileEntry, ShardExpectation, Split, sum_sizes
 from detnewton.training.scheduler.comparison import SnapshotComparison, list_table_files
@@ -43,7 +43,7 @@ class Planner:
         """By worker and snapshot."""
         self._root_hashes: dict[str, tuple[dict[FileEntry, RootHash], int]] = {}
         """By snapshot, with the last retrain that used each. A `FileEntry` has the file's whole identity."""
-        self._prepared_tables: dict[tuple[Catalog, int, int], SnapshotTable] = {}
+        self._prepared_tables: dict[tuple[SnapshotManifest, int, int], SnapshotTable] = {}
         """By catalog, worker count and row group size. They are valid if no worker has copies of its own."""
 
     def start_retrain(self) -> int:
@@ -55,7 +55,7 @@ class Planner:
         self._root_hashes = {key: entry for key, entry in self._root_hashes.items() if entry[1] >= oldest}
         return self.retrain_count
 
-    def create_comparison(self, catalog: Catalog, registry: ShardRegistry) -> SnapshotComparison:
+    def create_comparison(self, catalog: SnapshotManifest, registry: ShardRegistry) -> SnapshotComparison:
         root_hashes, _ = self._root_hashes.get(catalog.snapshot, ({}, 0))
         self._root_hashes[catalog.snapshot] = root_hashes, self.retrain_count
         return SnapshotComparison(catalog, root_hashes, registry)
@@ -75,7 +75,9 @@ class Planner:
     def forget_snapshot(self, snapshot: str) -> None:
         self._tables = {key: entry for key, entry in self._tables.items() if key[0] != snapshot}
 
-    def adopt_table(self, catalog: Catalog, settings: DataSettings, table: SnapshotTable, worker_count: int) -> None:
+    def adopt_table(
+        self, catalog: SnapshotManifest, settings: DataSettings, table: SnapshotTable, worker_count: int
+    ) -> None:
         """Keep a table that an earlier leader has stored."""
         for shard_index in np.flatnonzero(table.shard_values[:, 2]).tolist():
             table.check_exact_size(shard_index)
@@ -128,14 +130,14 @@ class Planner:
         return tables
 
 
-def _get_table_key(catalog: Catalog, settings: DataSettings) -> tuple[str, str, DataSettings]:
+def _get_table_key(catalog: SnapshotManifest, settings: DataSettings) -> tuple[str, str, DataSettings]:
     return catalog.snapshot, catalog.key, settings
 
 
 class _TableBuilder:
     def __init__(
         self,
-        catalog: Catalog,
+        catalog: SnapshotManifest,
         file_inventories: dict[Worker, FileInventory],
         verifications: dict[str, ShardVerification],
     ) -> None:

@@ -9,7 +9,6 @@ from collections.abc import Callable, Set
 
 from msgspec.structs import replace
 
-from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.fingerprints import get_byte_count
 from detnewton.formats.registrations import (
@@ -17,6 +16,7 @@ from detnewton.formats.registrations import (
     ShardRegistration,
     SnapshotRegistration,
 )
+from detnewton.formats.snapshot_manifest import SnapshotManifest
 from detnewton.formats.splits import FileEntry
 
 StandbyQuery = Callable[[Set[str]], bool | None]
@@ -29,7 +29,9 @@ def compute_file_key(file: FileEntry) -> str:
 
 
 class ShardRegistry:
-    def __init__(self, catalog: Catalog, stored: SnapshotRegistration | None, context: RegistrationContext) -> None:
+    def __init__(
+        self, catalog: SnapshotManifest, stored: SnapshotRegistration | None, context: RegistrationContext
+    ) -> None:
         if stored is None or stored.catalog_digest != catalog.digest:
             stored = SnapshotRegistration(catalog.snapshot, catalog.digest, {})
         self.context = context

@@ -10,9 +10,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from detnewton.formats.catalog import Catalog
 from detnewton.formats.fingerprints import SAMPLED_PREFIX, get_byte_count, has_same_samples, is_sequential
 from detnewton.formats.registrations import ShardRegistration, needs_registration
+from detnewton.formats.snapshot_manifest import SnapshotManifest
 from detnewton.formats.splits import FileEntry, ShardExpectation
 from detnewton.training.scheduler.messages import ShardFingerprints
 from detnewton.training.scheduler.registry import ShardRegistry
@@ -80,7 +80,11 @@ class ShardVerifier:
     """Call `verify_root_shard` or `verify_unlisted_shard` once."""
 
     def __init__(
-        self, shard: ShardExpectation, root_files: Mapping[str, FileEntry], copies: list[ShardCopy], catalog: Catalog
+        self,
+        shard: ShardExpectation,
+        root_files: Mapping[str, FileEntry],
+        copies: list[ShardCopy],
+        catalog: SnapshotManifest,
     ) -> None:
         self._catalog = catalog
         self._shard = shard

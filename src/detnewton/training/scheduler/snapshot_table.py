@@ -45,7 +45,7 @@ class SnapshotTable:
         self.columns_digest = ""
         """Of the features that the summaries were made with."""
         self.catalog_key = ""
-        """`Catalog.key`, if the table has exactly the listed files of a catalog."""
+        """`SnapshotManifest.key`, if the table has exactly the listed files of a catalog."""
         self._convention_ids: dict[tuple[Convention, ...], int] = {(): 0}
         self._is_weighted = is_weighted
         self._blob: tuple[str, bytes] | None = None
