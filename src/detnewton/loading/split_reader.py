@@ -1,4 +1,4 @@
-"""Division of a split into chunks of consecutive rows, which `chunks.py` loads."""
+"""Division of a split into chunks of consecutive rows, which `chunk_loader.py` loads."""
 
 import dataclasses
 import heapq
@@ -23,7 +23,8 @@ from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError, MemoryLimitError, MissingIndicatorError
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import Split, SplitSize, sum_sizes
-from detnewton.loading.chunks import Chunk, ChunkLoader, ChunkRoles, ChunkSummary, Segment
+from detnewton.loading.chunk_loader import ChunkLoader
+from detnewton.loading.chunks import Chunk, ChunkRoles, ChunkSummary, Segment
 from detnewton.loading.column_plans import ColumnPlan, Schema, plan_columns
 from detnewton.loading.corrections import compute_corrections, select_readable_corrections
 from detnewton.loading.encoding_advice import explain_error
@@ -102,7 +103,7 @@ _MAX_UNRESERVED_FOOTER_BYTES, _UNRESERVED_FOOTER_SHARE = 16 * 2**20, 1 / 64
 """A parsed footer below either fits in the overhead or in the limit's reserve."""
 _MEASURED_REMOTE_FILE_BYTES = _PARSER_BYTES // 8
 """Measuring a smaller one would multiply its requests. Unless it compresses over 8 times, the overhead covers it."""
-_SIZE_FIELDS = "row_byte_count", "buffer_row_byte_count", "list_names"
+_SIZE_FIELDS = "row_byte_count", "slot_count", "buffer_row_byte_count", "list_names"
 
 
 class Verification(Protocol):
