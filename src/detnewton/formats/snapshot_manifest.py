@@ -29,7 +29,7 @@ class ShardSource(enum.IntEnum):
     """The manifest has no file of the shard. It counts in the coverage at its size, which may be an upper bound."""
 
 
-class ShardColumns(msgspec.Struct, frozen=True, kw_only=True):
+class ManifestShards(msgspec.Struct, frozen=True, kw_only=True):
     """One item for each shard, sorted by name."""
 
     names: list[str]
@@ -43,7 +43,7 @@ class ShardColumns(msgspec.Struct, frozen=True, kw_only=True):
     """The producer's fingerprint of the whole shard, if it has none for each file."""
 
 
-class FileColumns(msgspec.Struct, frozen=True, kw_only=True):
+class ManifestFiles(msgspec.Struct, frozen=True, kw_only=True):
     """One item for each file, sorted by shard and path. The columns are the fields of `FileEntry`."""
 
     shard_indices: list[int]
@@ -79,8 +79,8 @@ class SnapshotManifest(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict
     """It never changes. A correction is another manifest, with another `key`."""
 
     snapshot: str
-    shard_columns: ShardColumns
-    file_columns: FileColumns
+    shard_columns: ManifestShards
+    file_columns: ManifestFiles
     digest: str
     """Changes with any file's path, size or version, and with `_manifest.json`. Stored keys derive from it."""
     site_digests: dict[str, str] = {}
@@ -117,7 +117,7 @@ class SnapshotManifest(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict
             ]
             unlisted_source = ShardSource.PRODUCER if stated else ShardSource.UNLISTED
             sources.append(ShardSource.ROOT if shard.files else unlisted_source)
-        shard_columns = ShardColumns(
+        shard_columns = ManifestShards(
             names=names,
             row_counts=[shard.size.row_count for shard in shards],
             weight_sums=[shard.size.weight_sum for shard in shards],
@@ -125,14 +125,16 @@ class SnapshotManifest(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict
             sources=sources,
             fingerprints=["" if shard.file_fingerprints else shard.fingerprint for shard in shards],
         )
-        file_columns = FileColumns.from_entries(entries, names)
+        file_columns = ManifestFiles.from_entries(entries, names)
         return cls(snapshot=snapshot, shard_columns=shard_columns, file_columns=file_columns, **header)
 
     def select_shards(self, is_selected: Sequence[bool], selected_files: Iterable[FileEntry], digest: str) -> Self:
         """Return the manifest of some shards and of their `selected_files`, which are among `file_entries`."""
         columns = msgspec.structs.asdict(self.shard_columns)
-        shard_columns = ShardColumns(**{name: list(compress(column, is_selected)) for name, column in columns.items()})
-        file_columns = FileColumns.from_entries(list(selected_files), shard_columns.names)
+        shard_columns = ManifestShards(
+            **{name: list(compress(column, is_selected)) for name, column in columns.items()}
+        )
+        file_columns = ManifestFiles.from_entries(list(selected_files), shard_columns.names)
         return replace(self, shard_columns=shard_columns, file_columns=file_columns, digest=digest, withheld_files=[])
 
     @property

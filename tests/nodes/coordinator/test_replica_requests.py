@@ -20,7 +20,7 @@ RESTORE_REVISION = 1000
 
 def create_term():
     state = ClusterState(revision=RESTORE_REVISION, minimum_revision=RESTORE_REVISION)
-    return LeaderTerm(Mock(), Mock(), state, Mock(), Mock(), Mock(), Mock())
+    return LeaderTerm(Mock(), Mock(), state, CONFIG, Mock(), Mock())
 
 
 async def send_request(revision, term=None):

@@ -86,17 +86,17 @@ def test_another_models_label_changes_no_id(start_pool, write_snapshot):
 
 def test_pause_ends_the_schedules_pending_retrain_until_it_resumes(cluster, write_snapshot):
     client = cluster.client
-    first = publish_retrain(client, "hour-1", logical_time=0)  # The schedule orders its constant name by the due time.
-    schedule = {"enabled": True, "snapshot_pattern": "hour-2", "interval_seconds": 1e9}
+    first = publish_retrain(client, "hour-1", logical_time=0)
+    schedule = {"enabled": True, "snapshot_pattern": "ts=%s", "interval_seconds": 1e9}
     put_schedule(cluster, **schedule)
     retrain_id = wait_until(lambda: get_schedule(cluster).last_retrain_id)
     put_schedule(cluster, enabled=False)
     assert client.get_retrain(retrain_id).state == "failed" and client.get_status().problems == []
-    write_snapshot("hour-2")
+    write_snapshot(name := client.get_retrain(retrain_id).snapshot)
     assert client.wait_for_model(first.version, timeout_seconds=1.5) is None
     assert send_write(cluster, "schedule", schedule | {"offset_seconds": 1}, "PUT")[0] == 409
     put_schedule(cluster, **schedule)
-    assert client.wait_for_model(first.version, timeout_seconds=60).snapshot == "hour-2"
+    assert client.wait_for_model(first.version, timeout_seconds=60).snapshot == name
 
 
 def test_delayed_first_copy_of_a_submission_undoes_nothing(cluster, write_snapshot):

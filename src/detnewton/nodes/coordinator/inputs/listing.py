@@ -197,7 +197,8 @@ class WindowLister:
         key = compute_snapshot_key(listing.snapshots[0], request.settings)
         if verdicts and attempt and attempt.files and key != attempt.files.snapshot_key:
             return await self.list_files(state, request, trusts_cache=trusts_cache)
-        self._last_listings[request.model, request.publish] = _RequestListing(request, verdicts, listing)
+        if not (attempt and attempt.finished_at):  # A listing after a publication must not displace the next seal.
+            self._last_listings[request.model, request.publish] = _RequestListing(request, verdicts, listing)
         return listing
 
     async def _list_window(

@@ -11,7 +11,7 @@ from detnewton.datasets.listing import EVERY_SITE, DataLocation, compute_change_
 from detnewton.datasets.manifest import StoredManifestEntry
 from detnewton.formats.fingerprints import SHARD_PREFIX, get_byte_count
 from detnewton.formats.settings import ManifestEntry
-from detnewton.formats.snapshot_manifest import FileColumns, ShardColumns, ShardSource
+from detnewton.formats.snapshot_manifest import ManifestFiles, ManifestShards, ShardSource
 from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.readers.names import FileFormat, get_format, parse_file_name
 
@@ -21,8 +21,8 @@ _ROOT, _PRODUCER, _UNLISTED = ShardSource
 
 
 class ManifestColumns(NamedTuple):
-    shards: ShardColumns
-    files: FileColumns
+    shards: ManifestShards
+    files: ManifestFiles
 
 
 def select_stated_shards(
@@ -88,7 +88,7 @@ def build_columns(
             {f"{location.find_site(name)}/{path}": fingerprint for path, fingerprint in fingerprints.items()}
             for name, fingerprints in zip(names, stated_files, strict=True)
         ]
-    shards = ShardColumns(
+    shards = ManifestShards(
         names=names,
         row_counts=[entry.row_count if entry else bound.row_count for entry in entries],
         weight_sums=[entry.weight_sum if entry else bound.weight_sum for entry in entries],
@@ -102,7 +102,7 @@ def build_columns(
             for entry, fingerprints in zip(entries, stated_files, strict=True)
         ],
     )
-    listed = FileColumns.from_entries(files, names)
+    listed = ManifestFiles.from_entries(files, names)
     if not stated:
         return ManifestColumns(shards, listed)
     _attach_fingerprints(listed, files, shards, stated_files)
@@ -111,7 +111,7 @@ def build_columns(
 
 
 def _attach_fingerprints(
-    listed: FileColumns, files: Sequence[FileEntry], shards: ShardColumns, stated_files: Sequence[Mapping[str, str]]
+    listed: ManifestFiles, files: Sequence[FileEntry], shards: ManifestShards, stated_files: Sequence[Mapping[str, str]]
 ) -> None:
     """Give the root's files, of which `listed` has the columns, the fingerprints that their readers must verify."""
     pairs = zip(listed.shard_indices, listed.paths, strict=True)
@@ -127,7 +127,7 @@ def _attach_fingerprints(
 
 
 def _discard_incomplete_listings(
-    listed: FileColumns, shards: ShardColumns, stated_files: Sequence[Mapping[str, str]]
+    listed: ManifestFiles, shards: ManifestShards, stated_files: Sequence[Mapping[str, str]]
 ) -> None:
     """Take a shard's files from the producer if the root lacks one, unless an exact size will show the missing rows."""
     hashed_counts = Counter(compress(listed.shard_indices, listed.fingerprints))
@@ -137,15 +137,15 @@ def _discard_incomplete_listings(
 
 
 def _build_stated_files(
-    location: DataLocation, shards: ShardColumns, stated_files: Sequence[Mapping[str, str]]
-) -> FileColumns:
+    location: DataLocation, shards: ManifestShards, stated_files: Sequence[Mapping[str, str]]
+) -> ManifestFiles:
     """Return the files of the shards whose source is the producer."""
     indices = [index for index, source in enumerate(shards.sources) if source is _PRODUCER]
     shard_indices = [index for index in indices for _ in stated_files[index]]
     paths = [path for index in indices for path in sorted(stated_files[index])]
     fingerprints = [stated_files[index][path] for index, path in zip(shard_indices, paths, strict=True)]
     has_sites = bool(location.site_roots or location.site_partition)
-    return FileColumns(
+    return ManifestFiles(
         shard_indices=shard_indices,
         paths=paths,
         byte_counts=list(map(get_byte_count, fingerprints)),
@@ -157,16 +157,16 @@ def _build_stated_files(
     )
 
 
-def _merge_files(listed: FileColumns, stated: FileColumns, shards: ShardColumns) -> FileColumns:
+def _merge_files(listed: ManifestFiles, stated: ManifestFiles, shards: ManifestShards) -> ManifestFiles:
     """Return the files of `stated`, and those of `listed` whose shard has the root as its source."""
     if not (listed.paths and stated.paths):
         return listed if listed.paths else stated
     shard_indices, listed_count = listed.shard_indices + stated.shard_indices, len(listed.paths)
     rows = [row for row in range(listed_count) if shards.sources[shard_indices[row]] is _ROOT]
     rows = sorted([*rows, *range(listed_count, len(shard_indices))], key=shard_indices.__getitem__)
-    names = (name for name in FileColumns.__struct_fields__ if name != "metadata")
+    names = (name for name in ManifestFiles.__struct_fields__ if name != "metadata")
     columns = {name: getattr(listed, name) + getattr(stated, name) for name in names}
-    return FileColumns(**{name: [column[row] for row in rows] for name, column in columns.items()})
+    return ManifestFiles(**{name: [column[row] for row in rows] for name, column in columns.items()})
 
 
 def _has_parquet_name(path: str) -> bool:

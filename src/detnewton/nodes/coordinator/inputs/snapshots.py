@@ -34,7 +34,7 @@ from detnewton.datasets.markers import has_withdrawn_marker, identify_markers
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.codec import encode_array, encode_array_header, encode_value
 from detnewton.formats.settings import DataSettings, ManifestEntry, TrainingSettings
-from detnewton.formats.snapshot_manifest import MarkerIdentities, ShardColumns, ShardSource, SnapshotManifest
+from detnewton.formats.snapshot_manifest import ManifestShards, MarkerIdentities, ShardSource, SnapshotManifest
 from detnewton.formats.snapshot_pattern import parse_logical_time
 from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.nodes.coordinator.inputs.manifest_columns import ManifestColumns, build_columns, select_stated_shards
@@ -389,7 +389,7 @@ def _decode_manifests(files: Mapping[str, ManifestFile], settings: DataSettings 
     return DecodedManifest(entries, block_lists)
 
 
-def _check_listed_shards(name: str, shards: ShardColumns) -> None:
+def _check_listed_shards(name: str, shards: ManifestShards) -> None:
     """Raise `InputError` if a shard has no listed files. With `trust_listing`, no worker can supply them."""
     pairs = zip(shards.names, shards.sources, strict=True)
     if absent := [shard for shard, source in pairs if source is not ShardSource.ROOT]:

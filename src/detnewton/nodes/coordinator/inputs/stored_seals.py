@@ -25,7 +25,7 @@ SEAL_FORMAT_VERSION = 1
 """Of a `StoredSeal` and of its manifests. A seal of another version is ignored, and its window is listed again."""
 
 
-class StoredManifest(msgspec.Struct, frozen=True, array_like=True):
+class ManifestBlobs(msgspec.Struct, frozen=True, array_like=True):
     """The digests of the blobs of a `SnapshotManifest`."""
 
     columns_digest: str
@@ -39,8 +39,8 @@ class StoredSeal(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int
     config_digest: str
     """Of the `SnapshotSettings` under which it was listed. Others may give other shards or bounds."""
-    snapshots: list[StoredManifest]
-    reusable_snapshots: dict[str, StoredManifest]
+    snapshots: list[ManifestBlobs]
+    reusable_snapshots: dict[str, ManifestBlobs]
     marker: str
     ages: list[int]
     logical_times: dict[str, int]
@@ -59,19 +59,17 @@ class SealCodec:
 
     def __init__(self, config: SnapshotSettings) -> None:
         self._config_digest = compute_digest(encode_value(config))
-        self._encoded: WeakKeyDictionary[SnapshotManifest, tuple[StoredManifest, dict[str, bytes]]] = (
-            WeakKeyDictionary()
-        )
+        self._encoded: WeakKeyDictionary[SnapshotManifest, tuple[ManifestBlobs, dict[str, bytes]]] = WeakKeyDictionary()
 
     def encode_seal(self, listing: WindowListing) -> EncodedSeal:
         """This blocks."""
         blobs: dict[str, bytes] = {}
 
-        def add_manifest(manifest: SnapshotManifest) -> StoredManifest:
+        def add_manifest(manifest: SnapshotManifest) -> ManifestBlobs:
             if manifest not in self._encoded:
                 parts = map(_encode_blob, (replace(manifest, block_lists={}), manifest.block_lists))
                 manifest_blobs = {compute_digest(blob): blob for blob in parts}
-                self._encoded[manifest] = StoredManifest(*manifest_blobs), manifest_blobs
+                self._encoded[manifest] = ManifestBlobs(*manifest_blobs), manifest_blobs
             stored, manifest_blobs = self._encoded[manifest]
             blobs.update(manifest_blobs)
             return stored
@@ -120,7 +118,7 @@ class SealCodec:
             )
         return None
 
-    def _decode_manifest(self, stored: StoredManifest, blobs: Mapping[str, bytes]) -> SnapshotManifest:
+    def _decode_manifest(self, stored: ManifestBlobs, blobs: Mapping[str, bytes]) -> SnapshotManifest:
         block_lists = _decode_blob(blobs[stored.block_lists_digest], dict[str, str])
         manifest = replace(_decode_blob(blobs[stored.columns_digest], SnapshotManifest), block_lists=block_lists)
         self._encoded[manifest] = stored, {digest: blobs[digest] for digest in msgspec.structs.astuple(stored)}
