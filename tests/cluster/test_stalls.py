@@ -45,6 +45,21 @@ def test_progress_or_a_long_recovery_restarts_the_timeout():
         detector.check_status(status, 230)
 
 
+def test_loading_is_progress_before_any_part_is_sent_but_repeated_loading_is_not():
+    detector, status = StallDetector([]), build_status(shard_errors=THROTTLED)
+
+    def check_share(completed_share, now):
+        status.progress.workers = [SimpleNamespace(error="", byte_count=1000, completed_share=completed_share)]
+        detector.check_status(status, now)
+
+    for now in range(100):
+        check_share(now / 200, now)
+    for now in range(100, 129):
+        check_share(0.2 * (now % 3), now)
+    with pytest.raises(DetnewtonError, match="unavailable for 30 s"):
+        check_share(0.4, 129)
+
+
 def test_dangling_link_is_bad_input_at_once(tmp_path):
     (path := tmp_path / "a.parquet").symlink_to(tmp_path / "absent")
     with pytest.raises(InputError, match="No such file"):

@@ -10,6 +10,17 @@ CSV = b"x0,label\n1,0\n"
 REQUEST_BYTES = 2**20
 
 
+class VirtualClock:
+    def __init__(self):
+        self.time = 0.0
+
+    def get_time(self):
+        return self.time
+
+    def sleep(self, seconds):
+        self.time += seconds
+
+
 class Bucket:
     def __init__(self, proxy, directory):
         self.proxy, self.directory, self.client = proxy, directory, create_client(proxy.upstream_port)

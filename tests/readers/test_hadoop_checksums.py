@@ -1,13 +1,13 @@
 """Hadoop's `.crc` files and the last lines of CSV parts show that a part was changed, cut or lost."""
 
 import io
+import math
 import random
 import zlib
 from contextlib import suppress
 from itertools import pairwise
 from unittest.mock import Mock, patch
 
-import botocore.session
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -18,6 +18,7 @@ from detnewton.errors import InputError
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.readers.errors import DataUnavailableError
 from detnewton.readers.names import FileFormat
+from detnewton.readers.stores import s3_credentials
 from detnewton.readers.stores.chunk_checksums import ChunkChecksums
 from detnewton.readers.stores.hadoop_checksums import attach_checksums
 from detnewton.readers.tables import count_rows, open_table
@@ -82,14 +83,14 @@ def test_link_cycle_in_place_of_checksums_is_ignored(tmp_path):
 @pytest.mark.parametrize(("key_length", "is_requested"), [(1019, True), (1020, False)])
 def test_key_above_the_limit_of_an_object_store_is_not_requested(key_length, is_requested):
     file = Mock(path="bucket/" + "part-0".ljust(key_length, "0"), is_local=False, format=FileFormat.CSV)
-    file.store.find_optional_file.return_value = None
+    file.store.find_file.return_value = None
     attach_checksums(file)
-    assert file.store.find_optional_file.called == is_requested
+    assert file.store.find_file.called == is_requested
 
 
 def test_transient_lookup_error_does_not_skip_the_check():
     file = Mock(path="bucket/part-0.csv", is_local=False, format=FileFormat.CSV)
-    file.store.find_optional_file.side_effect = ConnectionError("status code: 503")
+    file.store.find_file.side_effect = ConnectionError("status code: 503")
     with pytest.raises(ConnectionError):
         attach_checksums(file)
 
@@ -152,7 +153,7 @@ def test_corrupt_remote_part_is_refused_after_the_lookup_of_an_absent_checksum_f
         {"part-0.parquet": content, "part-1.parquet": corrupt, ".part-1.parquet.crc": encode_checksums(content)}
     )
     monkeypatch.setattr(object_store._Handler, "do_HEAD", answer_head_request)
-    intact_file, corrupt_file = find_files(bucket.uri)
+    intact_file, corrupt_file = (file.store.find_file(file.path) for file in find_files(bucket.uri))
     assert open_table(intact_file, DataSettings()).schema.names == ["label"]
     with pytest.raises(InputError, match="do not match Hadoop's checksums"):
         open_table(corrupt_file, DataSettings())
@@ -164,15 +165,12 @@ def test_denied_lookups_do_not_renew_the_credentials(bucket, monkeypatch):
 
     do_head = object_store._Handler.do_HEAD
     bucket.put_objects({f"part-{index}.{suffix}": b"content" for index in range(3) for suffix in ("parquet", "csv")})
-    files = find_files(bucket.uri)
+    files = [file.store.find_file(file.path) for file in find_files(bucket.uri)]
     monkeypatch.setattr(object_store._Handler, "do_HEAD", answer_head_request)
-    with patch.object(botocore.session, "Session", wraps=botocore.session.Session) as create_session:
+    monkeypatch.setattr(s3_credentials, "_MIN_LOOKUP_INTERVAL_SECONDS", math.inf)
+    with patch.object(files[0].store._credentials, "_find_key") as find_key:
         assert list(map(attach_checksums, files)) == list(files)
-        assert not create_session.called
-        with pytest.raises(PermissionError):
-            files[0].store.find_file(files[0].path + ".crc")
-        assert files[0].store.find_file(files[0].path)
-        assert create_session.called
+        assert not find_key.called
 
 
 @pytest.mark.parametrize("seed", range(100))

@@ -1,6 +1,5 @@
 """Snapshots on a real S3 server on loopback, behind a proxy that records the requests."""
 
-import contextlib
 import gzip
 import io
 import json
@@ -9,7 +8,6 @@ import os
 import socket
 import sys
 import urllib.request
-from datetime import timedelta
 
 import msgspec
 import numpy as np
@@ -36,14 +34,14 @@ from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.readers.errors import DataUnavailableError, translate_path_errors, translate_read_errors
 from detnewton.readers.parquet import byte_ranges as remote_parquet
-from detnewton.readers.stores import downloads, s3_store
+from detnewton.readers.stores import downloads, request_retries, s3_store
 from detnewton.readers.stores import locations as stores
 from detnewton.readers.stores.locations import resolve_uri
 from detnewton.readers.tables import count_rows, open_table
 from testing.loading import summarize_shard
 from testing.object_store import BUCKET, HOST, SECRET_KEY, StoreProxy, format_uri
 from testing.waiting import wait_until
-from tests.readers.buckets import CSV, REQUEST_BYTES, SNAPSHOT
+from tests.readers.buckets import CSV, REQUEST_BYTES, SNAPSHOT, VirtualClock
 
 pytestmark = pytest.mark.usefixtures("isolate_client")
 
@@ -188,7 +186,7 @@ def test_file_that_is_no_longer_the_listed_one_is_unavailable(bucket, name, row_
 
 
 @pytest.mark.parametrize("name", ["a.parquet", "a.arrow", "a.csv", "a.csv.gz"])
-def test_outage_after_the_schema_was_read_is_not_reported_as_invalid_content(bucket, name):
+def test_outage_after_the_schema_was_read_is_not_reported_as_invalid_content(virtual_retry_clock, bucket, name):
     table = open_table(bucket.write_copies(name, encode_table(name))[1], DETECTED_DIALECT)
     bucket.proxy.failure_share = 1
     with pytest.raises(DataUnavailableError, match="SlowDown"), translate_read_errors("file"):
@@ -196,13 +194,15 @@ def test_outage_after_the_schema_was_read_is_not_reported_as_invalid_content(buc
             list(span.read_columns(FEATURES))
 
 
-def test_retries_do_not_run_out(bucket):
+def test_retries_do_not_run_out(virtual_retry_clock, bucket):
     bucket.put_objects({"a.csv": CSV})
     bucket.proxy.failure_share = 1
     for _ in range(20):
+        start_time = virtual_retry_clock.time
         with pytest.raises(DataUnavailableError, match=r"503.*SlowDown"):
             list_shards(bucket.uri)
-    assert len(bucket.proxy.pop_requests()) == 20 * 8
+        assert 60 <= virtual_retry_clock.time - start_time < 65
+        assert len(bucket.proxy.pop_requests()) > 15
     bucket.proxy.failure_share = 0.3
     assert [list_shards(bucket.uri) for _ in range(30)] == [["a"]] * 30
 
@@ -214,19 +214,25 @@ def test_interrupted_response_is_resumed(bucket):
     assert bucket.proxy.truncation_count == 0
 
 
-def test_stalled_request_times_out_and_is_repeated(monkeypatch):
-    monkeypatch.setattr(s3_store, "_TIMEOUT", timedelta(seconds=0.3))
-    monkeypatch.setitem(s3_store._RETRY_CONFIG, "max_retries", 1)
-    with socket.create_server((HOST, 0)) as server:
-        with pytest.raises(DataUnavailableError, match="timed out"):
-            list_snapshots(format_uri(server.getsockname()[1], "hourly"))
-        server.setblocking(False)
-        connection_count = 0
-        with contextlib.suppress(BlockingIOError):
-            while True:
-                server.accept()[0].close()
-                connection_count += 1
-    assert connection_count == 2
+@pytest.mark.parametrize("send_request", [list_snapshots, lambda uri: resolve_uri(uri)[0].find_file("clicks/a")])
+def test_stalled_request_times_out_and_is_repeated_with_a_longer_timeout(monkeypatch, send_request):
+    clock, timeouts = VirtualClock(), []
+
+    class CountingSender(request_retries.RequestSender):
+        def send_request(self, attempt):
+            def make_attempt(timeout_seconds):
+                timeouts.append(timeout_seconds)
+                clock.sleep(6)
+                return attempt(timeout_seconds)
+
+            return super().send_request(make_attempt)
+
+    monkeypatch.setattr(request_retries, "FIRST_TIMEOUT_SECONDS", 0.125)
+    monkeypatch.setattr(s3_store, "RequestSender", lambda: CountingSender(clock.get_time, clock.sleep))
+    expects_timeout = pytest.raises((DataUnavailableError, ConnectionError), match=r"(?i)timed ?out")
+    with socket.create_server((HOST, 0)) as server, expects_timeout:
+        send_request(format_uri(server.getsockname()[1], "hourly"))
+    assert timeouts == [0.125, 0.25, 0.5]
 
 
 def test_refused_key_is_named_as_the_cause_and_not_retried(bucket):
@@ -234,7 +240,7 @@ def test_refused_key_is_named_as_the_cause_and_not_retried(bucket):
     with pytest.raises(DataUnavailableError, match=r"access to bucket clicks is denied.*InvalidAccessKeyId") as raised:
         find_files(bucket.uri)
     assert SECRET_KEY not in str(raised.value)
-    assert [request.operation for request in bucket.proxy.requests] == ["LIST", "HEAD"]
+    assert [request.operation for request in bucket.proxy.requests] == ["LIST", "HEAD", "LIST"]
 
 
 @pytest.mark.parametrize("source", ["environment", "profile", "process", "none"])
@@ -377,12 +383,14 @@ NEXT_PAGE = "<IsTruncated>true</IsTruncated><NextContinuationToken>next</NextCon
         encode_page(ending="<IsTruncated>true</IsTruncated>"),
     ],
 )
-def test_invalid_page_with_status_200_is_requested_again_and_never_ends_the_listing(bucket, invalid_page):
+def test_invalid_page_with_status_200_is_requested_again_and_never_ends_the_listing(
+    virtual_retry_clock, bucket, invalid_page
+):
     first_page = encode_page("a.parquet", ending=NEXT_PAGE)
     bucket.proxy.listing_pages = [first_page, invalid_page, encode_page("b.parquet")]
     assert list_shards(bucket.uri) == ["a", "b"]
-    bucket.proxy.listing_pages = [first_page, *[invalid_page] * 8]
-    with pytest.raises(DataUnavailableError, match="after 7 retries"), translate_path_errors():
+    bucket.proxy.listing_pages = [first_page, *[invalid_page] * 100]
+    with pytest.raises(DataUnavailableError, match="the listing has failed"), translate_path_errors():
         list_shards(bucket.uri)
 
 

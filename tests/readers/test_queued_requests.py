@@ -2,15 +2,16 @@
 
 import threading
 from contextlib import suppress
-from datetime import timedelta
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from detnewton.readers.names import FileFormat
 from detnewton.readers.stores import s3_store
 from detnewton.readers.stores.data_file import DataFile
 from detnewton.readers.stores.locations import resolve_uri
-from testing.known_issues import check_expectation, expect_known_issue
+from detnewton.readers.stores.request_retries import RETRY_SECONDS, RequestSender
 from testing.object_store import HOST, format_uri
+from tests.readers.buckets import VirtualClock
 
 CONTENT = bytes(range(251))
 
@@ -20,6 +21,7 @@ class QueueingHandler(BaseHTTPRequestHandler):
 
     def do_GET(self):
         if next(self.server.is_first, False):
+            self.server.clock.sleep(2 * RETRY_SECONDS)
             self.server.other_contents.append(read_object(self.server, "other"))
             self.rfile.read()  # Returns when the client has timed out.
             return
@@ -39,16 +41,16 @@ def read_object(server, key):
     return b"".join(store.read_blocks(DataFile(store, path, len(CONTENT), 0, FileFormat.CSV, '"1"'), 0, len(CONTENT)))
 
 
-@expect_known_issue("a request's retries end whatever the store does meanwhile")
 def test_download_is_repeated_while_other_downloads_advance(monkeypatch, isolate_client, tmp_path):
-    monkeypatch.setattr(s3_store, "_TIMEOUT", timedelta(seconds=5))
-    monkeypatch.setitem(s3_store._RETRY_CONFIG, "max_retries", 0)
+    clock = VirtualClock()
+    monkeypatch.setattr(s3_store, "RequestSender", partial(RequestSender, clock.get_time, clock.sleep))
     with ThreadingHTTPServer((HOST, 0), QueueingHandler) as server:
         server.is_first, server.other_contents, content = iter([True]), [], None
+        server.clock = clock
         server.credentials = f"{tmp_path.name}:secret@"  # Clients are cached by URI, and ports are reused.
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         with suppress(ConnectionError):
             content = read_object(server, "queued")
         server.shutdown()
     assert server.other_contents == [CONTENT]
-    check_expectation(content == CONTENT, "the download has timed out")
+    assert content == CONTENT

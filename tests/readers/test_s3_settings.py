@@ -72,4 +72,4 @@ def test_region_of_the_bucket_is_read_from_any_response(status_code):
     with HTTPServer((HOST, 0), Handler) as server:
         threading.Thread(target=server.handle_request, daemon=True).start()
         url = f"http://{HOST}:{server.server_port}/{BUCKET}"
-        assert BucketLister(url, lambda _: None, ssl.create_default_context(), 5, {}).fetch_region() == "eu-west-1"
+        assert BucketLister(BUCKET, url, ssl.create_default_context()).fetch_region(5) == "eu-west-1"

@@ -21,7 +21,7 @@ from testing.object_store import BUCKET, format_uri
 from testing.tables import append_hours, assert_optimum, create_rows, train_model
 
 
-def test_expired_token_does_not_hide_a_delta_log(bucket, tmp_path):
+def test_expired_token_does_not_hide_a_delta_log(virtual_retry_clock, bucket, tmp_path):
     for path in filter(Path.is_file, append_hours(tmp_path / "table", [1]).rglob("*")):
         bucket.client.upload_file(str(path), BUCKET, str(path.relative_to(tmp_path)))
     uri = format_uri(bucket.proxy.server_port, "table")

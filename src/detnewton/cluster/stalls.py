@@ -9,13 +9,15 @@ from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX, RetrainState
 
 STALL_TIMEOUT_SECONDS = 30.0
-"""Longer than the retries of one request to an object store."""
+"""It starts when a failure is reported, which for an object store is after the retries of a request."""
 
 
 class StallDetector:
     def __init__(self, local_paths: Sequence[str]) -> None:
         self._local_paths = local_paths
         self._position: tuple[str, int, float] | None = None
+        self._max_completed_byte_count = 0.0
+        """At `_position`. It is a maximum because a split that keeps failing repeats its first part."""
         self._first_failure_time = self._last_failure_time = -math.inf
 
     def check_status(self, status: RetrainStatus, now: float) -> None:
@@ -32,8 +34,12 @@ class StallDetector:
         if not causes:
             return
         position = (status.id, progress.round_number, progress.coverage) if progress else (status.id, 0, 0.0)
-        if position != self._position or now > self._last_failure_time + STALL_TIMEOUT_SECONDS:
+        workers = progress.workers if progress else []
+        completed_byte_count = sum(worker.completed_share * worker.byte_count for worker in workers)
+        has_advanced = position != self._position or completed_byte_count > self._max_completed_byte_count
+        if has_advanced or now > self._last_failure_time + STALL_TIMEOUT_SECONDS:
             self._position, self._first_failure_time = position, now
+            self._max_completed_byte_count = completed_byte_count
             if any(os.path.lexists(path) and not os.access(path, os.R_OK) for path in self._local_paths):
                 raise InputError(causes[-1])
         self._last_failure_time = now

@@ -24,10 +24,6 @@ class AmbiguousEscapeError(InputError):
     """A cell of a CSV file has two readings. The file's other columns can be read."""
 
 
-class ExpiredTokenError(ConnectionError):
-    """Not a `PermissionError`, which would state that the path stays forbidden, so that it may be skipped."""
-
-
 class BucketAbsentError(OSError):
     """Not a `FileNotFoundError`, which would state that a listing is complete and empty."""
 

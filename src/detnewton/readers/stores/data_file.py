@@ -45,10 +45,6 @@ class FileStore(ABC):
     def find_file(self, path: str) -> "DataFile | None":
         """Return None if `path` is absent or a directory."""
 
-    def find_optional_file(self, path: str) -> "DataFile | None":
-        """As `find_file`, for a path whose denial is expected even with valid credentials."""
-        return self.find_file(path)
-
     def may_have_prefix(self, prefix: str) -> bool:
         """Return False only if one request has shown that no path starts with `prefix`."""
         return True

@@ -56,7 +56,7 @@ def attach_checksums(file: DataFile) -> DataFile:
     if (path := _find_checksum_path(file)) is None:
         return file
     try:
-        checksum_file = file.store.find_optional_file(path)
+        checksum_file = file.store.find_file(path)
         if checksum_file is None or checksum_file.size < _HEADER.size:
             return file
         magic, chunk_bytes = _HEADER.unpack(b"".join(checksum_file.read_blocks(0, _HEADER.size)))

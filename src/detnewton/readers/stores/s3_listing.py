@@ -1,12 +1,10 @@
 """ListObjectsV2 with a check of every page. obstore's own listing takes any XML document for a last page."""
 
 import ipaddress
-import random
 import ssl
-import time
 import urllib.request
-from collections.abc import Callable, Iterator
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from datetime import datetime
 from http import HTTPStatus
 from http.client import HTTPException
@@ -17,16 +15,15 @@ from xml.etree import ElementTree
 
 from botocore.awsrequest import AWSRequest
 
-from detnewton.readers.errors import BucketAbsentError
+from detnewton.readers.stores.request_retries import AttemptTimeoutError, TransientError
+from detnewton.readers.stores.s3_errors import translate_response
 
 if TYPE_CHECKING:
     from obstore import ObjectMeta
-    from obstore.store import RetryConfig
 
 _DEFAULT_PORTS = {"http": 80, "https": 443}
 _MAX_CAUSE_LENGTH = 300
 _MAX_ERROR_BYTES = 2**16
-_TRANSIENT_STATUSES = {HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS}
 
 
 class ListingPage(NamedTuple):
@@ -37,91 +34,75 @@ class ListingPage(NamedTuple):
     """Empty in the last page."""
 
 
-class ListingRefusedError(OSError):
-    """The server's answer would be the same for a repeated request."""
+def list_pages(
+    fetch_page: Callable[[Mapping[str, str]], ListingPage], prefix: str, options: Mapping[str, str]
+) -> Iterator[ListingPage]:
+    """Yield every page of the keys that start with `prefix`. `options` are further query parameters."""
+    query = {"list-type": "2", "encoding-type": "url", "prefix": prefix, **options}
+    used_tokens: set[str] = set()
+    while True:
+        page = fetch_page(query)
+        if page.next_token in used_tokens:
+            raise ConnectionError("the server repeats a continuation token, so the listing would not end")
+        yield page
+        if not page.next_token:
+            return
+        used_tokens.add(page.next_token)
+        query["continuation-token"] = page.next_token
 
 
 class BucketLister:
-    def __init__(
-        self,
-        bucket_url: str,
-        sign_request: Callable[[AWSRequest], None],
-        tls_context: ssl.SSLContext,
-        timeout_seconds: float,
-        retry_config: "RetryConfig",
-    ) -> None:
+    """Each method makes one attempt."""
+
+    def __init__(self, bucket: str, bucket_url: str, tls_context: ssl.SSLContext) -> None:
+        self._bucket = bucket
         self._bucket_url = _normalize_host(bucket_url)
-        self._sign_request = sign_request
         self._opener = urllib.request.build_opener(
             urllib.request.ProxyHandler(_find_proxies(self._bucket_url)),
             urllib.request.HTTPSHandler(context=tls_context),
         )
-        self._timeout_seconds = timeout_seconds
-        self._retry_config = retry_config
 
-    def list_pages(self, prefix: str, *, is_recursive: bool, page_size: int | None = None) -> Iterator[ListingPage]:
-        """Yield every page of the keys that start with `prefix`, or raise `OSError`."""
-        query = {"list-type": "2", "encoding-type": "url", "prefix": prefix}
-        query |= {} if is_recursive else {"delimiter": "/"}
-        query |= {"max-keys": str(page_size)} if page_size else {}
-        used_tokens: set[str] = set()
-        while True:
-            page = self._fetch_with_retries(query)
-            if page.next_token in used_tokens:
-                raise ConnectionError("the server repeats a continuation token, so the listing would not end")
-            yield page
-            if not page.next_token:
-                return
-            used_tokens.add(page.next_token)
-            query["continuation-token"] = page.next_token
-
-    def find_first_object(self, prefix: str) -> "ObjectMeta | None":
-        pages = self.list_pages(prefix, is_recursive=True, page_size=1)
-        return next((item for page in pages for item in page.objects), None)
-
-    def fetch_region(self) -> str | None:
+    def fetch_region(self, timeout_seconds: float) -> str | None:
         """Return the bucket's region, which AWS also states in a redirect or a refusal."""
         request = urllib.request.Request(self._bucket_url, method="HEAD")
-        try:
-            response = self._opener.open(request, timeout=self._timeout_seconds)
-        except HTTPError as error:
-            response = error
+        with _translate_transfer_errors("cannot get the region of the bucket"):
+            try:
+                response = self._opener.open(request, timeout=timeout_seconds)
+            except HTTPError as error:
+                response = error
         with response:
             region: str | None = response.headers.get("x-amz-bucket-region")
-            if region is None and response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
-                raise ConnectionError(f"cannot get the region of the bucket: status code: {response.status}")
-            return region
+        if region is None and response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
+            cause = f"cannot get the region of the bucket: status code: {response.status}"
+            raise translate_response(self._bucket, response.status, cause)
+        return region
 
-    def _fetch_with_retries(self, query: dict[str, str]) -> ListingPage:
-        config, backoff = self._retry_config, self._retry_config["backoff"]
-        deadline, retry_count = time.monotonic() + config["retry_timeout"].total_seconds(), 0
-        while True:
-            self._sign_request(request := AWSRequest("GET", f"{self._bucket_url}?{urlencode(query, quote_via=quote)}"))
-            try:
-                return self._fetch_page(request, query["prefix"])
-            except (ListingRefusedError, BucketAbsentError):
-                raise
-            except (OSError, HTTPException, ElementTree.ParseError, ValueError) as error:
-                if retry_count == config["max_retries"] or time.monotonic() > deadline:
-                    cause = f"{type(error).__name__}: {error}"[:_MAX_CAUSE_LENGTH]
-                    raise ConnectionError(f"the listing has failed after {retry_count} retries: {cause}") from None
-            delay = min(backoff["init_backoff"] * backoff["base"] ** retry_count, backoff["max_backoff"])
-            time.sleep(delay.total_seconds() * random.uniform(0.5, 1))
-            retry_count += 1
-
-    def _fetch_page(self, signed: AWSRequest, prefix: str) -> ListingPage:
+    def fetch_page(
+        self, query: Mapping[str, str], sign_request: Callable[[AWSRequest], None], timeout_seconds: float
+    ) -> ListingPage:
+        signed = AWSRequest("GET", f"{self._bucket_url}?{urlencode(query, quote_via=quote)}")
+        sign_request(signed)
         request = urllib.request.Request(signed.url)
         for name, value in signed.headers.items():
             request.add_unredirected_header(name, value)
-        try:
-            with self._opener.open(request, timeout=self._timeout_seconds) as response:
-                return _decode_page(response.read(), prefix)
-        except HTTPError as error:
-            with error:
-                cause = f"status code: {error.code}: {_describe_document(error.read(_MAX_ERROR_BYTES))}"
-            if error.code >= 500 or error.code in _TRANSIENT_STATUSES or "RequestTimeout" in cause:
-                raise ConnectionError(cause) from None
-            raise (BucketAbsentError if "NoSuchBucket" in cause else ListingRefusedError)(cause) from None
+        with _translate_transfer_errors("the listing has failed"):
+            try:
+                with self._opener.open(request, timeout=timeout_seconds) as response:
+                    return _decode_page(response.read(), query["prefix"])
+            except HTTPError as error:
+                with error:
+                    status, document = error.code, error.read(_MAX_ERROR_BYTES)
+        raise translate_response(self._bucket, status, f"status code: {status}: {_describe_document(document)}")
+
+
+@contextmanager
+def _translate_transfer_errors(context: str) -> Iterator[None]:
+    try:
+        yield
+    except (OSError, HTTPException, ElementTree.ParseError, ValueError) as error:
+        is_timeout = isinstance(getattr(error, "reason", error), TimeoutError)
+        cause = f"{type(error).__name__}: {error}"[:_MAX_CAUSE_LENGTH]
+        raise (AttemptTimeoutError if is_timeout else TransientError)(f"{context}: {cause}") from None
 
 
 def _normalize_host(url: str) -> str:
