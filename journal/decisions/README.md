@@ -66,6 +66,7 @@
 - [CSV dialects](csv-dialects.md)
 - [A generator that 800 machines can run in place](synthetic-data.md)
 - [A pattern gives each snapshot name one logical time](snapshot-patterns.md)
+- [Stating the time of a recurring name](stated-times.md)
 - [One authority for each shard's files](shard-registrations.md)
 - [Metadata that lists a directory's current files](table-metadata.md)
 - [Reading Delta Lake and Iceberg tables](table-logs.md)
@@ -149,6 +150,7 @@
 - [10,000 readers](many-readers.md)
 - [Reads without a quorum, and the client's cache](reads-without-a-quorum.md)
 - [Rotation and upgrades one node at a time, and the Helm chart](rolling-changes.md)
+- [A cluster runs one release at a time](one-release-at-a-time.md)
 
 ## The code
 
