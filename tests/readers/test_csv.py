@@ -411,3 +411,16 @@ def test_points_beside_an_unused_column_of_decimal_commas_need_the_option(tmp_pa
         read_rows(file)
     assert read_rows(file, decimal=",") == [(45300, 1), (2125, 0)]
     assert read_rows(file, decimal=".") == [(45.3, 1), (2.125, 0)]
+
+
+@pytest.mark.parametrize("title", ["", "Clicks by hour\n"])
+@pytest.mark.parametrize("name_length", [80, 90, 400])
+def test_header_above_the_first_sample_is_read_whole(tmp_path, title, name_length):
+    header = ",".join(f"c{index}".ljust(name_length, "x") for index in range(12_000))
+    file = write_file(tmp_path, f"{title}{header},label\n" + f"{'0,' * 12_000}1\n" * 3)
+    assert read_texts(file, "label") == ["1"] * 3
+
+
+def test_header_above_the_limit_is_named_as_the_cause(tmp_path):
+    with pytest.raises(InputError, match="the header, is longer than the limit of 16777216 bytes"):
+        read_texts(write_file(tmp_path, f"{'c' * 99_999}," * 170 + "label\n"), "label")

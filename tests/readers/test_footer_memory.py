@@ -17,6 +17,7 @@ from detnewton.errors import MemoryLimitError
 from detnewton.loading.split_reader import check_batch_bytes
 from detnewton.readers.parquet.pages import ParquetLayout
 from testing.known_issues import check_expectation, expect_known_issue
+from testing.loading import load_shard
 from testing.split_sources import build_source, scan_sources
 from testing.waiting import wait_until
 from tests.readers.long_texts import DOCUMENTED_OVERHEAD_BYTES, MEMORY_LIMIT
@@ -82,3 +83,11 @@ def test_footer_is_freed_after_its_load(tmp_path):
         return any(type(item) is ParquetLayout and item.file.path == str(path) for item in gc.get_objects())
 
     wait_until(lambda: not has_footer(), timeout_seconds=20)
+
+
+def test_metadata_value_above_the_default_limit_of_arrow_is_read(tmp_path):
+    table = pa.table({"x": [1.0, 2.0], "label": [0, 1]})
+    with pq.ParquetWriter(tmp_path / "shard.parquet", table.schema) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata({"lineage": "a" * 101 * 10**6})
+    assert load_shard(tmp_path).features.tolist() == [[1.0], [2.0]]

@@ -120,7 +120,7 @@ def test_other_error_is_not_repeated(error_type):
     assert send_failing_request(error_type, 1) == 0
 
 
-def test_timeout_doubles_until_a_slow_response_arrives():
+def test_timeout_doubles_until_a_slow_response_arrives_and_is_remembered():
     clock, timeouts = VirtualClock(), []
 
     def make_attempt(timeout_seconds):
@@ -130,5 +130,8 @@ def test_timeout_doubles_until_a_slow_response_arrives():
             raise AttemptTimeoutError
         return "page"
 
-    assert RequestSender(clock.get_time, clock.sleep).send_request(make_attempt) == "page"
-    assert timeouts == [5, 10, 20]
+    sender = RequestSender(clock.get_time, clock.sleep)
+    for pause_seconds in 0, 200, 400:
+        clock.sleep(pause_seconds)
+        assert sender.send_request(make_attempt) == "page"
+    assert timeouts == [5, 10, 20, 20, 5, 10, 20]

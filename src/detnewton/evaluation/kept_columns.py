@@ -14,6 +14,8 @@ from detnewton.model import Model
 from detnewton.model.arrow_arrays import replace_view_types
 from detnewton.readers.column_mapping import MappedColumn, decode_leaf_columns, map_nested_structs
 from detnewton.readers.errors import translate_read_errors
+from detnewton.readers.file_context import TEXT_TYPES
+from detnewton.readers.table_file import read_column_parts
 from detnewton.readers.tables import RowSpan, TableFile, open_table
 
 
@@ -48,7 +50,7 @@ class KeptColumns:
             # No table promotes a timestamp, and a finer unit has a smaller range.
             if is_final and _get_leaf_columns(file) and not pa.types.is_timestamp(data_type):
                 schemas = [pa.schema([(name, item)]) for item in dict.fromkeys([data_type, *self._read_types(name)])]
-                with suppress(pa.ArrowInvalid, pa.ArrowTypeError):  # `read_kept_column` then names the file.
+                with suppress(pa.ArrowInvalid, pa.ArrowTypeError):  # `read_kept_parts` then names the file.
                     data_type = pa.unify_schemas(schemas, promote_options="permissive").types[0]
             fields.append(pa.field(name, data_type))
         return fields
@@ -89,9 +91,26 @@ def _has_same_values(column: pa.ChunkedArray, other: pa.ChunkedArray) -> bool:
     return bool(column.equals(other))
 
 
-def read_kept_column(file: DataFile, table: TableFile, span: RowSpan, field: pa.Field) -> pa.ChunkedArray:
-    """`field` is from `list_fields` of the first file with rows. Its type must hold the cells unchanged."""
-    (column,) = span.read_columns([field.name])
+def read_kept_parts(file: DataFile, table: TableFile, span: RowSpan, field: pa.Field) -> Iterator[pa.ChunkedArray]:
+    """Yield the column in consecutive parts. `field` is from `list_fields` of the first file with rows."""
+    text_parts = (column for _, _, column in read_column_parts(span, [field.name]))
+    columns = text_parts if field.type in TEXT_TYPES else span.read_columns([field.name])
+    return (_convert_kept_column(file, table, column, field) for column in columns)
+
+
+def align_parts(columns: list[Iterator[pa.ChunkedArray]]) -> Iterator[list[pa.ChunkedArray]]:
+    """Yield slices of equal length from columns that have the same rows in different parts."""
+    parts = [next(column) for column in columns]
+    while row_count := min(map(len, parts)):
+        yield [part.slice(0, row_count) for part in parts]
+        remainders = (part.slice(row_count) for part in parts)
+        parts = [part if len(part) else next(column, part) for part, column in zip(remainders, columns, strict=True)]
+    if any(map(len, parts)):
+        raise ValueError("a column has more rows than the footer states")
+
+
+def _convert_kept_column(file: DataFile, table: TableFile, column: pa.ChunkedArray, field: pa.Field) -> pa.ChunkedArray:
+    """The type of `field` must hold the cells unchanged."""
     try:
         if pa.types.is_dictionary(column.type):
             # Arrow cannot decode a dictionary of views directly.

@@ -1,4 +1,4 @@
-"""Streaming scoring of files. Memory is bounded by a few columns of one row group, where a vector is one column."""
+"""Streaming scoring of files. Memory is bounded by a few numeric columns of one row group, or one of vectors."""
 
 import shutil
 import sys
@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import replace
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import IO
 
@@ -22,7 +22,7 @@ from detnewton.datasets.snapshots import DataFile
 from detnewton.datasets.table_logs.roots import find_current_files
 from detnewton.errors import InputError
 from detnewton.evaluation.absent_columns import add_absent_columns
-from detnewton.evaluation.kept_columns import KeptColumns, read_kept_column
+from detnewton.evaluation.kept_columns import KeptColumns, align_parts, read_kept_parts
 from detnewton.files import replace_atomically
 from detnewton.formats.conventions import Convention, ConventionKind, check_conventions, describe_contradiction
 from detnewton.formats.settings import DETECTED_DIALECT, CsvDialect
@@ -33,6 +33,7 @@ from detnewton.model.ids.fields import FieldEntries, join_entries
 from detnewton.model.ids.margins import IdScorer
 from detnewton.model.scoring import check_vector_length, compute_probabilities
 from detnewton.model.terms import NumericTerm, Term, sum_terms
+from detnewton.numerics.native import load_cached_kernels
 from detnewton.readers import cells
 from detnewton.readers.columns import check_categorical_elements, check_columns, check_id_columns
 from detnewton.readers.csv.header import EmptyRows
@@ -54,8 +55,6 @@ _MAX_THREAD_COUNT = 4
 
 
 def _multiply_columns(span: RowSpan, terms: Sequence[Term]) -> np.ndarray:
-    whole_span = replace(span, read_batches=lambda _name: None)  # Batches need a kernel, which may not be compiled.
-
     def read_columns() -> Iterator[tuple[Term, np.ndarray]]:
         stored = span.read_columns([term.name for term in terms if isinstance(term, NumericTerm)])
         for term in terms:
@@ -66,7 +65,7 @@ def _multiply_columns(span: RowSpan, terms: Sequence[Term]) -> np.ndarray:
                     cells.convert_column(column, term.name, span, allows_missing=allows_missing),
                 )
             else:
-                yield term, read_category_offsets(whole_span, term.column, term.encoder)
+                yield term, read_category_offsets(span, term.column, term.encoder)
 
     products = sum_terms(read_columns(), span.row_count)
     if not np.isfinite(products).all():
@@ -78,7 +77,7 @@ def _multiply_columns(span: RowSpan, terms: Sequence[Term]) -> np.ndarray:
 
 
 def _read_id_column(scorer: IdScorer, span: RowSpan, column: IdColumn) -> FieldEntries:
-    parts = read_id_parts(replace(span, read_batches=lambda _name: None), column, is_scored=True)
+    parts = read_id_parts(span, column, is_scored=True)
     return join_entries([entries for part in parts for entries in scorer.hash_columns({column: part})])
 
 
@@ -127,7 +126,7 @@ def read_consistent_spans(
     Raise `DataUnavailableError` at the end if `file` was replaced, because each span opens it again.
     """
     for span in table.read_spans(list(dict.fromkeys(names))):
-        yield span
+        yield replace(span, read_batches=partial(_read_batches, span))
         conventions |= span.get_context().conventions
         check_conventions(conventions)
         for name in (name for model in models for name in model.scorer.decimal_comma_columns):
@@ -135,6 +134,17 @@ def read_consistent_spans(
                 raise InputError(describe_contradiction(point, ","))
     # A new hard link or mode updates the change time too.
     msgspec.structs.replace(file, change_time_ns=0).check_unchanged()
+
+
+@cache
+def _has_kernels() -> bool:
+    """Scoring never compiles them, because that takes longer than most inputs."""
+    return load_cached_kernels("dense")
+
+
+def _read_batches(span: RowSpan, name: str) -> Iterator[pa.Array] | None:
+    """A kernel reads the sizes of a column's chunks from the footer. Without it, the column is read whole."""
+    return span.read_batches(name) if span.pages and _has_kernels() else None
 
 
 def create_executor() -> Executor:
@@ -179,8 +189,9 @@ def _score_files(
                 if schema is None:
                     schema = file_schema
                     yield pa.Table.from_batches([], schema)
-                kept = [read_kept_column(file, table, span, schema.field(name)) for name in keep_columns]
-                yield pa.Table.from_arrays([*kept, _score_span(model, span, executor)], schema=schema)
+                kept = [read_kept_parts(file, table, span, schema.field(name)) for name in keep_columns]
+                for columns in align_parts([*kept, iter([_score_span(model, span, executor)])]):
+                    yield pa.Table.from_arrays(columns, schema=schema)
     if schema is None:
         yield pa.Table.from_batches([], file_schema)
 

@@ -1,7 +1,6 @@
 """Numbers the segments of `evaluate --by`: the distinct combinations of the values of some columns."""
 
 from collections.abc import Sequence
-from dataclasses import replace
 from functools import partial
 from itertools import compress
 from typing import Any
@@ -84,7 +83,7 @@ class SegmentIndex:
 
     def _read_codes(self, span: RowSpan, name: str) -> np.ndarray:
         parts = []
-        for _, part, stored in read_column_parts(replace(span, read_batches=lambda _name: None), [name]):
+        for _, part, stored in read_column_parts(span, [name]):
             stored = stored.cast(stored.type.storage_type) if stored.type == pa.uuid() else stored
             values, indices = cells.factorize_categories(stored, name, part)
             id_type = choose_id_type(stored.type) if pa.types.is_fixed_size_binary(stored.type) else None

@@ -60,6 +60,7 @@ _READ_CELL_COUNT = 2**18
 _DIRECT_READ_CELL_COUNT = 2**20
 _PROBE_BUFFER_BYTES = 2**20
 _PROBE_ROW_COUNT = 64
+_MAX_THRIFT_BYTES = 2**31 - 1
 
 
 def open_table(
@@ -311,7 +312,8 @@ def _read_in_batches(file: DataFile, name: str) -> Iterator[pa.Array | pa.Chunke
 def _read_footer(file: DataFile) -> tuple[pq.ParquetReader, bytes]:
     """Return a reader of the metadata, and the file's last bytes, which need not be read again."""
     with pa.BufferReader(tail := read_tail(file)) as source:
-        reader = open_parquet_reader(source)
+        # Arrow's default limit of 100 MB would refuse a long metadata value as corrupt.
+        reader = open_parquet_reader(source, thrift_string_size_limit=min(max(len(tail), 1), _MAX_THRIFT_BYTES))
     if not isinstance(file, MemoryFile):  # `merge_files` has checked each of its members.
         check_single_parquet_file(file, tail, reader.metadata)
     return reader, tail

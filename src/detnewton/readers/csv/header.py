@@ -27,6 +27,7 @@ ENCODING_ADVICE = "state the file's encoding, such as --encoding cp1252"
 
 _DELIMITERS = ",;\t|"
 _SAMPLE_BYTES = 2**20
+_MAX_SAMPLE_BYTES = 2**24
 _FORMAT_SAMPLE_BYTES = 2**16
 _SAMPLE_CELL_COUNT = 20_000
 _MAX_HEADER_LINE = 32
@@ -90,11 +91,7 @@ def open_text(file: DataFile, dialect: CsvDialect) -> Iterator[pa.NativeFile]:
 
 def read_header(file: DataFile, dialect: CsvDialect) -> CsvHeader:
     _check_format(file)
-    with open_text(file, dialect) as source:
-        sample = source.read(_SAMPLE_BYTES)
-    raw_lines = sample.splitlines(keepends=True)
-    if len(sample) == _SAMPLE_BYTES and len(raw_lines) > 1:
-        raw_lines.pop()
+    raw_lines, is_cut = _read_sample_lines(file, dialect)
     lines = [line.decode(errors="replace") for line in raw_lines]
     header, delimiter, _ = _find_header(lines, dialect.delimiter or _DELIMITERS)
     if any("\0" in name for name in header.fields):
@@ -102,6 +99,8 @@ def read_header(file: DataFile, dialect: CsvDialect) -> CsvHeader:
             "the content is not CSV text: expected UTF-8, UTF-32 or UTF-16 with a byte order mark, or the stated "
             "--encoding, uncompressed or in a .gz, .bz2, .zst or .lz4 file"
         )
+    if is_cut:
+        raise InputError(f"its first line, the header, is longer than the limit of {_MAX_SAMPLE_BYTES} bytes")
     rows = (row for row in _parse_rows(lines, header.stop_line, delimiter) if len(row) == len(header.fields))
     unquoted = re.sub(r'"[^"]*"', '""', "".join(lines[header.start_line : header.stop_line]))
     return CsvHeader(
@@ -113,6 +112,23 @@ def read_header(file: DataFile, dialect: CsvDialect) -> CsvHeader:
         line_count=header.stop_line,
         byte_count=sum(map(len, raw_lines[: header.stop_line])),
     )
+
+
+def _read_sample_lines(file: DataFile, dialect: CsvDialect) -> tuple[list[bytes], bool]:
+    """Return the first whole lines and False, or only the start of an overlong first line and True.
+
+    The sample doubles while most of it is one unfinished line, which may be the header.
+    """
+    sample, byte_count = b"", _SAMPLE_BYTES
+    with open_text(file, dialect) as source:
+        while True:
+            sample += source.read(byte_count - len(sample))
+            lines = sample.splitlines(keepends=True)
+            if len(sample) < byte_count:
+                return lines, False
+            if 2 * len(lines[-1]) < byte_count or byte_count >= _MAX_SAMPLE_BYTES:
+                return lines[:-1] or [sample[:_SAMPLE_BYTES]], len(lines) == 1
+            byte_count *= 2
 
 
 def _check_format(file: DataFile) -> None:

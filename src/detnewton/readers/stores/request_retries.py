@@ -19,6 +19,8 @@ THROTTLED_RETRY_SECONDS = 60.0
 MAX_RETRY_SECONDS = 300.0
 """Until then, each answer to another request restarts the deadline of one that was throttled or has timed out."""
 _MAX_TIMEOUT_FACTOR = 8
+_SLOW_STORE_SECONDS = 300.0
+"""For this time after an answer that needed a longer timeout, requests start with that timeout."""
 _FIRST_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 2.0
 _MAX_WAIT_SECONDS = 0.05
@@ -52,6 +54,8 @@ class RequestSender:
         """Held by the one thread that waits for the next token."""
         self._answer_time = -math.inf
         self._throttling_message = ""
+        self._slow_timeout_seconds = FIRST_TIMEOUT_SECONDS
+        self._slow_answer_time = -math.inf
 
     def send_request(self, attempt: Callable[[float], Result]) -> Result:
         """Call `attempt` with a timeout in seconds until it raises no `TransientError`, or until the deadline.
@@ -59,9 +63,12 @@ class RequestSender:
         A `PermissionError` or a `FileNotFoundError` is an answer of the store, like a result.
         """
         start_time = self._get_time()
-        timeout_seconds, backoff_seconds = FIRST_TIMEOUT_SECONDS, _FIRST_BACKOFF_SECONDS
+        is_slow = start_time < self._slow_answer_time + _SLOW_STORE_SECONDS
+        timeout_seconds = self._slow_timeout_seconds if is_slow else FIRST_TIMEOUT_SECONDS
+        backoff_seconds = _FIRST_BACKOFF_SECONDS
         while True:
             self._wait_for_token(start_time)
+            attempt_time = self._get_time()
             try:
                 result = attempt(timeout_seconds)
             except TransientError as error:
@@ -78,6 +85,9 @@ class RequestSender:
                 raise
             else:
                 self._record_answer()
+                if self._get_time() - attempt_time > max(timeout_seconds / 2, FIRST_TIMEOUT_SECONDS):
+                    self._slow_timeout_seconds = timeout_seconds
+                    self._slow_answer_time = self._get_time()
                 return result
             self._sleep(self._generator.uniform(0, backoff_seconds))
             backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
