@@ -53,6 +53,7 @@ class WorkerSpec:
     """The files on a pool worker's own disk; None if it reads all of its site's."""
     thread_count: int = 2
     memory_limit: float = math.inf
+    is_throttled: bool = False
 
 
 @dataclass
@@ -162,7 +163,13 @@ class SimulatedWorker:
     def get_progress(self):
         shares = {index: share for part in self._parts.values() for index, share in part.shares.items()}
         return {
-            i: SplitProgress(shares.get(i, 0.0), self._summaries.get(key), self._failures.get(i), key in self._cache)
+            i: SplitProgress(
+                shares.get(i, 0.0),
+                self._summaries.get(key),
+                self._failures.get(i),
+                key in self._cache,
+                is_throttled=self.spec.is_throttled and key not in self._cache,
+            )
             for i in self._splits
             if (key := self._get_key(i))
         }

@@ -797,6 +797,8 @@ class SplitPipeline:
         with self._condition:
             self._loads.remove(load)
             self._cache.release_bytes(load.parser_byte_count)
+            for member in load.members:
+                member.read_share = 0.0
             owners = load.list_owners()
             for owner in owners:
                 if failure and _has_same_expectation(owner.source, source):
@@ -948,7 +950,7 @@ class SplitPipeline:
                 self._wait_for_memory(load, 0, 0)
                 self._cache.reserve_bytes(0, 0)  # The evicted rows' pages would remain as spare ones beside a batch.
         with load.retention:
-            for index, chunk in enumerate(reader.read_chunks(layout.max_byte_count)):
+            for index, chunk in enumerate(reader.read_chunks(layout.max_byte_count, partial(self._record_read, load))):
                 chunk_count += 1
                 with self._condition:
                     load.get_owner()
@@ -1373,6 +1375,13 @@ class SplitPipeline:
     def count_read_bytes(self, byte_count: int) -> None:
         with self._condition:
             self.read_byte_count += byte_count
+
+    def _record_read(self, load: _Load, share: float) -> None:
+        """Count a read that precedes its chunk. The leader would take a split of many slow requests for a hung one."""
+        with self._condition:
+            self._record_progress(load, 0, 0.0)
+            for cached in load.members:
+                cached.read_share += share
 
     def _record_progress(self, load: _Load, row_count: int, share: float) -> None:
         with self._condition:

@@ -189,7 +189,8 @@ class PipelineSplit:
         row_count = sum(share * cached.chunk_summaries[index].row_count for index, share in shares.items())
         row_count += _LOADING_SHARE * cached.decoded_row_count
         total = cached.summary.row_count if cached.summary else cached.estimated_row_count
-        share = 1.0 if self.is_finished else min(row_count / (total or 1), _MAX_UNFINISHED_SHARE)
+        share = max(row_count / (total or 1), _LOADING_SHARE * cached.read_share)
+        share = 1.0 if self.is_finished else min(share, _MAX_UNFINISHED_SHARE)
         summary = None if self.failure else cached.summary
         return SplitState(summary, self.failure, share, cached.is_resident, self.needs_memory)
 

@@ -89,6 +89,8 @@ class CachedSplit:
     batch_byte_count: int | None = None
     """`check_batch_bytes`, once it is known."""
     estimated_row_count: int = 1
+    read_share: float = 0.0
+    """Of its running load: what the reads of small files and footers have finished, ahead of any decoding."""
     decoded_row_count: float = 0.0
     """The progress of the chunk that is being loaded."""
     slot: str = ""

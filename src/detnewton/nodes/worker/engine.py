@@ -30,7 +30,8 @@ class SplitProgress(NamedTuple):
     needs_memory: bool = False
     """It does not fit, and waits because the request `holds_rows`."""
     is_queued: bool = False
-    """As in `WorkerProgress`."""
+    is_throttled: bool = False
+    """Both are as in `WorkerProgress`."""
 
 
 class PartResult(NamedTuple):

@@ -39,6 +39,7 @@ from detnewton.objective.id_fields import plan_encoding
 from detnewton.optimizer.summaries.anchor import build_anchor
 from detnewton.optimizer.task import RoundTask, RowSource
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
+from detnewton.readers.stores.request_retries import is_process_throttled
 from detnewton.training.retrain.messages import Assignment, Columns, RoundRequest, WorkerIdentity
 from detnewton.training.scheduler.division import Division, choose_first_splits
 from detnewton.training.scheduler.messages import SplitFailure, compute_split_key
@@ -230,10 +231,18 @@ class SplitHost:
             progress = self._profiler.get_progress()
         else:
             progress, is_queued = {}, self._pipeline.is_queued(self._slot)
+            is_store_throttling = is_process_throttled()
             for index, state in self._pipeline.get_states(self._slot).items():
                 failure = describe_failure(state.failure.error, state.failure.size) if state.failure else None
+                is_throttled = is_store_throttling and not (state.is_resident or failure)
                 progress[index] = SplitProgress(
-                    state.completed_share, state.summary, failure, state.is_resident, state.needs_memory, is_queued
+                    state.completed_share,
+                    state.summary,
+                    failure,
+                    state.is_resident,
+                    state.needs_memory,
+                    is_queued or is_throttled,
+                    is_throttled,
                 )
         failures = self._unlisted | self._evaluation_failures
         progress |= {index: SplitProgress(failure=failure) for index, failure in failures.items()}

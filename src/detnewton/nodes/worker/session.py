@@ -435,5 +435,6 @@ class Session:
             unread_byte_counts=self._count_unread_bytes(loading),
             released_splits=sorted(index for index, _ in recalled - running - finished),
             is_queued=any(item.is_queued for item in progress.values()),
+            is_throttled=any(item.is_throttled for item in progress.values()),
             is_leaving=self._is_leaving,
         )

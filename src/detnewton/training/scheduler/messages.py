@@ -198,7 +198,9 @@ class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     released_splits: list[int] = []
     """The RECALLED splits that are in none of its parts."""
     is_queued: bool = False
-    """Its work waits for that of other retrains, and none of its reads has stalled."""
+    """Its work waits for that of other retrains, and none of its reads has stalled; or it `is_throttled`."""
+    is_throttled: bool = False
+    """Its store limits the request rate, and answers within that limit."""
     is_leaving: bool = False
     """It has received SIGTERM, and answers only until its notice period ends."""
     max_retrain_count: Annotated[int, msgspec.Meta(ge=0)] = 0

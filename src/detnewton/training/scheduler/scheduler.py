@@ -413,7 +413,7 @@ class Scheduler:
             return
         workers = self.workers.values()
         primaries = [worker for worker in workers if worker.unread_byte_counts and worker.is_responsive]
-        primaries = [worker for worker in primaries if not worker.successors]
+        primaries = [worker for worker in primaries if not (worker.successors or worker.is_throttled)]
         for primary in primaries if self._placement.is_shared and any(self._placement.substitutes.values()) else ():
             for index in filter(self.is_uncovered.item, iterate_recallable_splits(primary, self._queue.byte_counts)):
                 if (successor := self._find_substitute(index)) and not self._speculative_tasks.get(index):
@@ -683,4 +683,4 @@ def _find_cause(worker: Worker) -> MoveCause | None:
         return MoveCause.DISCONNECTED
     if not worker.is_responsive:
         return MoveCause.SILENT
-    return MoveCause.SLOW if worker.is_late else None
+    return MoveCause.SLOW if worker.is_late and not worker.is_throttled else None

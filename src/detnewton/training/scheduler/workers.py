@@ -76,6 +76,8 @@ class Worker:
     is_silent: bool = False
     is_stalled: bool = False
     """It reports, but without progress."""
+    is_throttled: bool = False
+    """As in its last report. A speculative task or a handover would only take more of the shared request rate."""
     is_late: bool = False
     is_slow: bool = False
     """It is late even for the size of its load."""
@@ -198,6 +200,7 @@ class Worker:
         if report.read_byte_count != self._reported_read_byte_count:
             self._reported_read_byte_count, self.read_time = report.read_byte_count, now
         self.transfer_time = -math.inf
+        self.is_throttled = report.is_throttled
         self.memory_capacity = report.capacity or self.memory_capacity
         self.is_capacity_measured = report.capacity > 0
         self._record_reads(report)
