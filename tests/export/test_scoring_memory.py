@@ -52,8 +52,7 @@ def test_row_group_of_repeated_texts_is_not_expanded_at_once(tmp_path, command):
         scores = pa.ipc.open_file(source).read_all()
         assert scores["row"].equals(table["row"])
         assert scores["note"].take(np.arange(0, ROW_COUNT, 99)).to_pylist() == [notes[i] for i in INDICES[::99]]
-        coefficients = dict(zip(MODEL.feature_names, MODEL.coefficients, strict=True))
-        margins = np.array([coefficients.get(f"url={text}", 0.0) for text in TEXTS])[INDICES]
+        margins = np.array(MODEL.coefficients)[INDICES]
         assert_allclose(scores["probability"], expit(MODEL.intercept + margins))
     (tmp_path / "scores.arrow").unlink()
 

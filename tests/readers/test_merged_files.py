@@ -4,6 +4,7 @@ import io
 import random
 from collections import Counter
 from contextlib import suppress
+from unittest.mock import Mock
 
 import numpy as np
 import pandas as pd
@@ -12,6 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 from numpy.testing import assert_array_equal
 
+from detnewton.cache.scans import ScanAbortedError
 from detnewton.datasets.snapshots import find_files
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
@@ -72,7 +74,10 @@ def assert_rows_equal(loaded, tables):
 
 
 def count_members(files):
-    return [len(item.members) if isinstance(item, MergedFile) else 1 for item in merge_files(files, LIMITS, 1)]
+    return [
+        len(item.members) if isinstance(item, MergedFile) else 1
+        for item in merge_files(files, LIMITS, 1, lambda _: None)
+    ]
 
 
 @pytest.mark.parametrize("max_chunk_bytes", [10**9, 20_000])
@@ -210,7 +215,9 @@ def test_corrupt_footer_never_merges_other_rows_than_arrow_reads_from_that_file(
         content = bytearray(contents[1])
         for _ in range(generator.choice([1, 1, 2, 5])):
             content[-generator.randint(1, footer_bytes)] = generator.randrange(256)
-        items = list(merge_files(write_files(tmp_path, [contents[0], bytes(content), contents[2]]), LIMITS, 1))
+        items = list(
+            merge_files(write_files(tmp_path, [contents[0], bytes(content), contents[2]]), LIMITS, 1, lambda _: None)
+        )
         outcome, merged_rows, own_rows = "separate" if len(items) > 1 else "refused", None, None
         with suppress(OSError, ValueError, NotImplementedError):
             merged_rows = pq.ParquetFile(pa.BufferReader(items[0].file.tail)).read() if len(items) == 1 else None
@@ -221,6 +228,21 @@ def test_corrupt_footer_never_merges_other_rows_than_arrow_reads_from_that_file(
             outcome = "merged"
         outcomes[outcome] += 1
     assert min(outcomes["merged"], outcomes["separate"]) > 100
+
+
+def test_each_read_of_a_small_file_is_progress_before_its_chunk_exists(tmp_path):
+    files, shares = write_files(tmp_path, [generate_table(seed) for seed in range(20)]), []
+    next(SplitReader(create_source(files), DataSettings(), FEATURES).read_chunks(10**9, shares.append))
+    assert len(shares) == 20 and min(shares) > 0 and sum(shares) < 1
+
+
+def test_aborted_load_sends_none_of_its_waiting_requests(bucket):
+    bucket.put_objects({f"{index}.parquet": encode_table(generate_table(index)) for index in range(20)})
+    reader = SplitReader(create_source(find_files(bucket.uri)), DataSettings(), FEATURES)
+    bucket.proxy.pop_requests()
+    with pytest.raises(ScanAbortedError):
+        next(reader.read_chunks(10**9, Mock(side_effect=ScanAbortedError)))
+    assert not bucket.proxy.requests
 
 
 def test_each_byte_of_a_local_file_is_read_once(tmp_path):
@@ -244,5 +266,6 @@ def test_remote_file_takes_one_request_unless_its_directory_has_checksums(bucket
     assert_rows_equal(load_files(find_remote_files()), tables)
     assert Counter(item.operation for item in bucket.proxy.requests) == Counter(GET=20, LIST=int(not is_listed))
     bucket.put_objects({".part-007.parquet.crc": encode_checksums(bytes(len(encode_table(tables[7]))))})
+    find_files(bucket.uri)[0].store._probe_prefix.cache_clear()
     with pytest.raises(InputError, match=r"part-007\.parquet: .*Hadoop's checksums"):
         load_files(find_remote_files())

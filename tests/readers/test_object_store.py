@@ -219,7 +219,7 @@ def test_stalled_request_times_out_and_is_repeated_with_a_longer_timeout(monkeyp
     clock, timeouts = VirtualClock(), []
 
     class CountingSender(request_retries.RequestSender):
-        def send_request(self, attempt):
+        def send_request(self, attempt, _check_needed):
             def make_attempt(timeout_seconds):
                 timeouts.append(timeout_seconds)
                 clock.sleep(6)

@@ -3,7 +3,9 @@
 import heapq
 import itertools
 import random
+from contextlib import suppress
 from typing import NamedTuple
+from unittest.mock import Mock
 
 import pytest
 
@@ -71,7 +73,7 @@ def test_workers_that_share_a_limit_use_it_with_few_refusals(worker_count, reque
 
 
 def test_store_without_a_limit_delays_only_the_first_requests():
-    assert simulate_workers(1, 10_000, 10**6, 0).seconds < 10_000 / 32 * LATENCY_SECONDS + 0.5
+    assert simulate_workers(1, 10_000, 10**6, 0).seconds < 10_000 / 32 * LATENCY_SECONDS + 0.7
 
 
 def test_rate_recovers_after_an_outage():
@@ -118,6 +120,21 @@ def test_request_is_repeated_until_its_deadline(error_type, is_store_answering, 
 @pytest.mark.parametrize("error_type", [PermissionError, FileNotFoundError, ConnectionError])
 def test_other_error_is_not_repeated(error_type):
     assert send_failing_request(error_type, 1) == 0
+
+
+def test_store_counts_as_throttling_only_while_it_repeatedly_throttles_and_also_answers():
+    clock = VirtualClock()
+    sender = RequestSender(clock.get_time, clock.sleep)
+
+    def send_request(refusal_count):
+        with suppress(ThrottledError):
+            sender.send_request(Mock(side_effect=[*[ThrottledError] * refusal_count, "content"]))
+        return sender.is_throttled()
+
+    assert [send_request(refusal_count) for refusal_count in (0, 1, 1, 0)] == [False, False, True, True]
+    clock.sleep(20)
+    assert not send_request(0)
+    assert not send_request(1000)
 
 
 def test_timeout_doubles_until_a_slow_response_arrives_and_is_remembered():

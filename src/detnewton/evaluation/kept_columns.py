@@ -18,6 +18,8 @@ from detnewton.readers.file_context import TEXT_TYPES
 from detnewton.readers.table_file import read_column_parts
 from detnewton.readers.tables import RowSpan, TableFile, open_table
 
+_EXPANDED_BYTES = 16 * 2**20
+
 
 class KeptColumns:
     def __init__(self, model: Model, files: list[DataFile], dialect: CsvDialect, names: list[str]) -> None:
@@ -93,9 +95,20 @@ def _has_same_values(column: pa.ChunkedArray, other: pa.ChunkedArray) -> bool:
 
 def read_kept_parts(file: DataFile, table: TableFile, span: RowSpan, field: pa.Field) -> Iterator[pa.ChunkedArray]:
     """Yield the column in consecutive parts. `field` is from `list_fields` of the first file with rows."""
-    text_parts = (column for _, _, column in read_column_parts(span, [field.name]))
+    text_parts = (part for _, _, column in read_column_parts(span, [field.name]) for part in _divide_dictionary(column))
     columns = text_parts if field.type in TEXT_TYPES else span.read_columns([field.name])
     return (_convert_kept_column(file, table, column, field) for column in columns)
+
+
+def _divide_dictionary(column: pa.ChunkedArray) -> Iterator[pa.ChunkedArray]:
+    """Yield slices of a dictionary of texts whose cells take at most about `_EXPANDED_BYTES`."""
+    import pyarrow.compute as pc
+
+    row_count = len(column)
+    if pa.types.is_dictionary(column.type) and column.type.value_type in TEXT_TYPES:
+        lengths = (pc.binary_length(chunk.dictionary.cast(pa.large_binary())) for chunk in column.chunks)
+        row_count = 1 + _EXPANDED_BYTES // max(pc.max(item).as_py() or 1 for item in lengths)
+    return (column.slice(start, row_count) for start in range(0, len(column), row_count))
 
 
 def align_parts(columns: list[Iterator[pa.ChunkedArray]]) -> Iterator[list[pa.ChunkedArray]]:

@@ -88,6 +88,7 @@ _REMOTE_FILE_COUNT = 16
 """The files of a packed split whose first requests overlap. Parsing in those threads would contend for the GIL."""
 _RECEIVING_SHARE = 0.9
 """Of a remote chunk's progress. The leader deals more splits as it rises, so the link does not wait for decoding."""
+_LOCAL_READING_SHARE = 0.2
 _TEXT_CELL_BYTES = 4
 _PROBED_FILE_BYTES = 2**20
 _MAX_PARTIAL_PAGE_COUNT = 16
@@ -439,10 +440,16 @@ class SplitReader:
         self.has_exact_features = True
         """Whether the rows that were read so far are also valid as part of the newest snapshot."""
 
-    def read_chunks(self, max_byte_count: int) -> Iterator[Chunk]:
-        """Yield the chunks in order. A row group above `max_byte_count` is divided among several."""
+    def read_chunks(
+        self, max_byte_count: int, report_share: Callable[[float], None] = lambda _share: None
+    ) -> Iterator[Chunk]:
+        """Yield the chunks in order. A row group above `max_byte_count` is divided among several.
+
+        Small files and footers are read before their chunk exists. `report_share` receives the share of the split's
+        loading that each such read has finished, in any thread. It may raise to abort.
+        """
         first_row, self._layout.feature_count = None, self._layout.feature_count or len(self.feature_names)
-        for segments in self._group_segments(max_byte_count):
+        for segments in self._group_segments(self._read_segments(max_byte_count, report_share), max_byte_count):
             first_row = segments[0].span.first_row if first_row is None else first_row
             yield (chunk := Chunk(first_row, segments))
             first_row += chunk.row_count
@@ -452,13 +459,13 @@ class SplitReader:
                         file, hashes, hashes.list_partial_pages()[_MAX_PARTIAL_PAGE_COUNT:], lambda: None
                     )
 
-    def _group_segments(self, max_byte_count: int) -> Iterator[list[Segment]]:
+    def _group_segments(self, segments: Iterator[Segment], max_byte_count: int) -> Iterator[list[Segment]]:
         is_packed = len(self.source.files) > 1
         max_count = _count_packed_files(max_byte_count, self._layout.feature_count) if is_packed else 1
         max_held_bytes = min(choose_span_bytes(max_byte_count), SPAN_BYTES)
         group: list[Segment] = []
         row_count = byte_count = 0
-        for segment in self._read_segments(max_byte_count):
+        for segment in segments:
             is_too_large = byte_count + segment.peak_byte_count > max_byte_count
             if group and (is_too_large or (segment.is_continued and not group[-1].is_continued)):
                 yield group
@@ -484,7 +491,19 @@ class SplitReader:
         names = [*get_role_columns(self.settings), *list_filter_columns(self.settings.row_filter), *plan.input_names]
         return FilePlan(plan, corrections, names + [name for item in corrections for name in item.column_names])
 
-    def _read_segments(self, max_byte_count: int) -> Iterator[Segment]:
+    def _read_segments(self, max_byte_count: int, report_share: Callable[[float], None]) -> Iterator[Segment]:
+        reading_share = _LOCAL_READING_SHARE if self.source.files[0].is_local else _RECEIVING_SHARE
+        share_per_byte = reading_share / (sum(file.size for file in self.source.files) or 1)
+
+        def report_bytes(byte_count: int) -> None:
+            report_share(share_per_byte * byte_count)
+
+        def fetch_schema(file: DataFile) -> DataFile:
+            file = _fetch_schema(file)
+            if byte_count := len(file.head) + len(file.tail):
+                report_bytes(byte_count)
+            return file
+
         with translate_read_errors(f"file {self.source.files[0].path}"):
             files = rule_out_checksums(self.source.files)
         limits = _choose_merge_limits(max_byte_count, self._layout.feature_count)
@@ -494,12 +513,12 @@ class SplitReader:
         self._counted_row_count = self._counted_byte_count = file_index = 0
         for group, are_small in group_small_files(files, limits):
             if not are_small:
-                fetched_files = map_in_threads(_fetch_schema, group, thread_count)
+                fetched_files = map_in_threads(fetch_schema, group, thread_count)
                 for table in map_in_threads(open_file, fetched_files, thread_count if has_vectors else 1):
                     yield from self._divide_table(file_index, table, max_byte_count)
                     file_index += 1
                 continue
-            for item in merge_files(group, limits, thread_count):
+            for item in merge_files(group, limits, thread_count, report_bytes):
                 if isinstance(item, MergedFile):
                     yield from self._divide_merged_file(file_index, item, max_byte_count)
                     file_index += len(item.members)

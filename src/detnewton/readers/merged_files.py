@@ -5,7 +5,7 @@ footers. See journal/decisions/small-files.md.
 """
 
 import itertools
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -101,16 +101,19 @@ def group_small_files(files: Sequence[DataFile], limits: MergeLimits) -> Iterato
         yield group, len(group) > 1
 
 
-def merge_files(files: Sequence[DataFile], limits: MergeLimits, thread_count: int) -> Iterator[MergedFile | DataFile]:
+def merge_files(
+    files: Sequence[DataFile], limits: MergeLimits, thread_count: int, report_bytes: Callable[[int], None]
+) -> Iterator[MergedFile | DataFile]:
     """Read each of `files` whole, and yield them in order: merged with their neighbours where possible.
 
     A file with an invalid footer is yielded by itself, so that opening it reports the cause.
+    `report_bytes` receives the size of each file that has been read, and 0 before a request. It may raise to abort.
     """
     bounds = [0, *itertools.accumulate(file.size for file in files)]
     footer_capacity = min(bounds[-1], int(_FOOTER_SHARE * limits.buffer_byte_count))
     buffer = allocate_buffer(bounds[-1] + footer_capacity)
     content = buffer.data
-    files = _read_files(files, content, bounds, thread_count)
+    files = _read_files(files, content, bounds, thread_count, report_bytes)
     table = np.zeros((len(files), len(FileColumn)), np.int64)
     table[:, FileColumn.START] = bounds[:-1]
     table[:, FileColumn.STOP] = bounds[1:]
@@ -134,17 +137,24 @@ def merge_files(files: Sequence[DataFile], limits: MergeLimits, thread_count: in
         yield MergedFile(merged, files[members], table[members, FileColumn.ROW_COUNT].tolist(), byte_ranges)
 
 
-def _read_files(files: Sequence[DataFile], content: memoryview, bounds: list[int], thread_count: int) -> list[DataFile]:
+def _read_files(
+    files: Sequence[DataFile],
+    content: memoryview,
+    bounds: list[int],
+    thread_count: int,
+    report_bytes: Callable[[int], None],
+) -> list[DataFile]:
     """Fill `content`, and return the files with their checksums."""
 
     def read_file(index: int) -> DataFile:
         with translate_read_errors(f"file {files[index].path}"):
             file = attach_checksums(files[index])
             try:
-                file.read_into(content[bounds[index] : bounds[index + 1]])
+                file.allow_cancellation(lambda: report_bytes(0)).read_into(content[bounds[index] : bounds[index + 1]])
             except TimeoutError:
                 release_pages(content)
                 raise
+        report_bytes(file.size)
         return file
 
     return list(map_in_threads(read_file, range(len(files)), thread_count))

@@ -46,7 +46,7 @@ class FileStore(ABC):
         """Return None if `path` is absent or a directory."""
 
     def may_have_prefix(self, prefix: str) -> bool:
-        """Return False only if one request has shown that no path starts with `prefix`."""
+        """Return False only if a request of the last minute has shown that no path starts with `prefix`."""
         return True
 
     @abstractmethod
@@ -119,6 +119,12 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
         is_plain = self.observer is _NO_OBSERVER  # `replace` takes microseconds, and a listing has many files.
         observer = _UNCHECKED_OBSERVER if is_plain else replace(self.observer, may_have_checksums=False)
         return msgspec.structs.replace(self, observer=observer)
+
+    def allow_cancellation(self, check_needed: Callable[[], object]) -> "DataFile":
+        """Return an equal file: see `ReadObserver.check_needed`. Local reads wait for no request rate."""
+        if self.is_local:
+            return self
+        return msgspec.structs.replace(self, observer=replace(self.observer, check_needed=check_needed))
 
     def limit_read_time(self, timer: ReadTimer) -> "DataFile":
         """Return an equal file whose system calls run under `timer`. An object store has its own timeouts."""

@@ -4,7 +4,6 @@ import errno
 import math
 import posixpath
 import struct
-from collections import Counter
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -29,8 +28,8 @@ def rule_out_checksums(files: Sequence[DataFile]) -> list[DataFile]:
     ]
     unchecked_directories = {
         directory
-        for directory, file_count in Counter(filter(None, directories)).items()
-        if file_count > 1 and not files[0].store.may_have_prefix(f"{directory}/.{_PART_PREFIX}")
+        for directory in set(filter(None, directories))
+        if not files[0].store.may_have_prefix(f"{directory}/.{_PART_PREFIX}")
     }
     return [
         file.omit_checksum_lookup() if directory in unchecked_directories else file

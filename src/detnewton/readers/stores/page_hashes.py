@@ -147,6 +147,8 @@ class ReadObserver:
     page_hashes: PageHashes | None = field(default=None, compare=False)
     checksums: ChunkChecksums | None = field(default=None, compare=False)
     timer: ReadTimer | None = field(default=None, compare=False)
+    check_needed: Callable[[], object] | None = field(default=None, compare=False)
+    """Called before a request that has waited for its store's request rate. It may raise to cancel the read."""
     may_have_checksums: bool = field(default=True, compare=False)
     """False if a listing has ruled out a file with `checksums`."""
 

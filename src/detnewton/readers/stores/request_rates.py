@@ -7,7 +7,7 @@ Here all requests of a process share one rate, which rises with each answer and 
 import math
 import random
 
-INITIAL_RATE = 40.0
+INITIAL_RATE = 25.0
 MIN_RATE = 0.75
 MAX_RATE = 10_000.0
 """All three are requests per second."""
@@ -15,7 +15,7 @@ _BURST_COUNT = 4
 _BURST_SECONDS = 0.02
 """An idle process may send `_BURST_COUNT` requests at once, or as many as its rate allows in this time."""
 _MIN_INCREASE = 0.1
-_MAX_INCREASE = 10.0
+_MAX_INCREASE = 6.0
 """Of the rate, for one answer. The increase is at its maximum until a request has been throttled."""
 _ANSWER_COUNT_SCALE = 4
 """The increase grows with the square of the number of consecutive answers, in this unit."""

@@ -4,6 +4,7 @@ import math
 import random
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -25,6 +26,10 @@ _FIRST_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 2.0
 _MAX_WAIT_SECONDS = 0.05
 """For a token, after which the rate may have changed."""
+_MIN_THROTTLING_COUNT = 2
+"""S3 also throttles single requests of a client that is within its limits."""
+_senders: list["RequestSender"] = []
+"""Each store has one for the life of the process."""
 
 
 class TransientError(ConnectionError):
@@ -37,6 +42,11 @@ class ThrottledError(TransientError):
 
 class AttemptTimeoutError(TransientError):
     """The store has sent nothing for the attempt's timeout."""
+
+
+def is_process_throttled() -> bool:
+    """Return whether a store that is answering limits the rate of this process's requests."""
+    return any(sender.is_throttled() for sender in _senders.copy())
 
 
 class RequestSender:
@@ -56,18 +66,24 @@ class RequestSender:
         self._throttling_message = ""
         self._slow_timeout_seconds = FIRST_TIMEOUT_SECONDS
         self._slow_answer_time = -math.inf
+        self._throttling_times = deque([-math.inf] * _MIN_THROTTLING_COUNT, _MIN_THROTTLING_COUNT)
+        _senders.append(self)
 
-    def send_request(self, attempt: Callable[[float], Result]) -> Result:
+    def send_request(
+        self, attempt: Callable[[float], Result], check_needed: Callable[[], object] | None = None
+    ) -> Result:
         """Call `attempt` with a timeout in seconds until it raises no `TransientError`, or until the deadline.
 
         A `PermissionError` or a `FileNotFoundError` is an answer of the store, like a result.
+        `check_needed` is called when the requests ahead of this one have been sent. It may raise to cancel it.
         """
         start_time = self._get_time()
         is_slow = start_time < self._slow_answer_time + _SLOW_STORE_SECONDS
         timeout_seconds = self._slow_timeout_seconds if is_slow else FIRST_TIMEOUT_SECONDS
         backoff_seconds = _FIRST_BACKOFF_SECONDS
         while True:
-            self._wait_for_token(start_time)
+            self._wait_for_token(start_time, check_needed)
+            check_needed = None
             attempt_time = self._get_time()
             try:
                 result = attempt(timeout_seconds)
@@ -76,6 +92,7 @@ class RequestSender:
                     with self._state_lock:
                         self._rate.record_throttling(self._get_time())
                         self._throttling_message = str(error)
+                        self._throttling_times.append(self._get_time())
                 if self._get_time() >= self._compute_deadline(start_time, type(error)):
                     raise
                 if isinstance(error, AttemptTimeoutError):
@@ -92,6 +109,10 @@ class RequestSender:
             self._sleep(self._generator.uniform(0, backoff_seconds))
             backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
 
+    def is_throttled(self) -> bool:
+        """Return whether the store has both answered and repeatedly throttled requests in the last `RETRY_SECONDS`."""
+        return self._get_time() < min(self._answer_time, self._throttling_times[0]) + RETRY_SECONDS
+
     def record_progress(self) -> None:
         """Note that a part of a response has arrived."""
         self._answer_time = self._get_time()
@@ -107,9 +128,11 @@ class RequestSender:
         retry_seconds = THROTTLED_RETRY_SECONDS if error_type is ThrottledError else RETRY_SECONDS
         return min(max(start_time, self._answer_time) + retry_seconds, start_time + MAX_RETRY_SECONDS)
 
-    def _wait_for_token(self, start_time: float) -> None:
+    def _wait_for_token(self, start_time: float, check_needed: Callable[[], object] | None) -> None:
         """Raise `ThrottledError` if the store has throttled the requests ahead of this one, and has answered none."""
         with self._queue_lock:
+            if check_needed:
+                check_needed()
             while True:
                 with self._state_lock:
                     now = self._get_time()

@@ -4,10 +4,11 @@ import itertools
 import os
 import re
 import threading
+import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 from typing import TYPE_CHECKING, TypeVar
 from urllib.parse import parse_qsl, unquote, urlsplit
 
@@ -25,6 +26,8 @@ if TYPE_CHECKING:
 
 Result = TypeVar("Result")
 
+_PREFIX_CACHE_SECONDS = 60
+_MAX_CACHED_PREFIX_COUNT = 1024
 _EPOCH = datetime.fromtimestamp(0, UTC)
 _OPTIONS = {"region", "scheme", "endpoint_override", "tls_ca_file_path", "tls_ca_dir_path", "tls_verify_certificates"}
 _IGNORED_OPTIONS = {"allow_bucket_creation", "allow_bucket_deletion", "allow_delayed_open", "smart_defaults"}
@@ -53,6 +56,8 @@ class _S3Store(FileStore):
         self._client_lock = threading.Lock()
         self._credentials = CredentialCache(partial(find_access_key, self._user_info))
         self._sender = RequestSender()
+        self._probe_prefix = lru_cache(_MAX_CACHED_PREFIX_COUNT)(self._request_prefix)
+        self._prefix_lock = threading.Lock()
 
     def find_file(self, path: str) -> DataFile | None:
         """A refused HEAD has no body, and some stores deny absent keys, so a listing then decides."""
@@ -67,6 +72,11 @@ class _S3Store(FileStore):
         return self._create_file(item) if item and item["path"] == key else None
 
     def may_have_prefix(self, prefix: str) -> bool:
+        """The splits of one directory share an answer, and concurrent ones wait for it."""
+        with self._prefix_lock:
+            return self._probe_prefix(prefix, time.monotonic() // _PREFIX_CACHE_SECONDS)
+
+    def _request_prefix(self, prefix: str, _cache_period: float) -> bool:
         with suppress(PermissionError):
             return self._find_first_object(_get_key(prefix)) is not None
         return True
@@ -101,7 +111,7 @@ class _S3Store(FileStore):
             blocks = client.read_object(_get_key(file.path), options, key, seconds)
             return itertools.chain(list(itertools.islice(blocks, 1)), blocks)
 
-        return self._send_request(lambda client: partial(read_first_block, client))
+        return self._send_request(lambda client: partial(read_first_block, client), file.observer.check_needed)
 
     def _find_first_object(self, prefix: str) -> "ObjectMeta | None":
         pages = list_pages(self._fetch_page, prefix, {"max-keys": "1"})
@@ -137,7 +147,9 @@ class _S3Store(FileStore):
         return DataFile(self, f"{self.bucket}/{item['path']}", item["size"], time_ns, file_format, version)
 
     def _send_request(
-        self, bind_request: Callable[[BucketClient], Callable[[AccessKey | None, float], Result]]
+        self,
+        bind_request: Callable[[BucketClient], Callable[[AccessKey | None, float], Result]],
+        check_needed: Callable[[], object] | None = None,
     ) -> Result:
         """`bind_request` returns the function that makes one attempt with an access key and a timeout in seconds."""
         if _get_first_process_id() != os.getpid():  # obstore's threads do not exist in the child, and it would hang.
@@ -154,7 +166,7 @@ class _S3Store(FileStore):
                     raise
             return request(self._get_access_key(), timeout_seconds)
 
-        return self._sender.send_request(make_attempt)
+        return self._sender.send_request(make_attempt, check_needed)
 
     def _get_client(self, timeout_seconds: float) -> BucketClient:
         with self._client_lock:
