@@ -60,6 +60,7 @@
 - [GCS and Azure on emulators](gcs-and-azure.md)
 - [Databricks' commit markers](commit-markers.md)
 - [The S3 client, and listings](object-store-client.md)
+- [Throttling, deadlines and credentials](store-throttling.md)
 - [Reading files from an object store](object-store-reads.md)
 - [The CPU time of a remote load](object-store-cpu-time.md)
 - [Reading tables as other programs write them](table-reading.md)
