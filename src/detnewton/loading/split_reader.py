@@ -1,4 +1,4 @@
-"""Division of a split into chunks of consecutive rows, which `chunks.py` loads."""
+"""Division of a split into chunks of consecutive rows, which `chunk_loader.py` loads."""
 
 import dataclasses
 import heapq
@@ -20,13 +20,15 @@ from detnewton.datasets.fingerprint import read_missing_pages
 from detnewton.datasets.listing import measure_split
 from detnewton.datasets.partitions import is_added_field
 from detnewton.datasets.snapshots import DataFile
-from detnewton.errors import DetnewtonError, InputError, MemoryLimitError
+from detnewton.errors import DetnewtonError, InputError, MemoryLimitError, MissingIndicatorError
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import Split, SplitSize, sum_sizes
-from detnewton.loading.chunks import Chunk, ChunkLoader, ChunkRoles, ChunkSummary, Segment
+from detnewton.loading.chunk_loader import ChunkLoader
+from detnewton.loading.chunks import Chunk, ChunkRoles, ChunkSummary, Segment
 from detnewton.loading.column_plans import ColumnPlan, Schema, plan_columns
 from detnewton.loading.corrections import compute_corrections, select_readable_corrections
 from detnewton.loading.encoding_advice import explain_error
+from detnewton.loading.encoding_evidence import collect_evidence
 from detnewton.loading.id_blocks import SnapshotDictionaries, load_id_blocks
 from detnewton.loading.merged_segments import MergedSegment, count_files
 from detnewton.model.encoding import Encoding, group_feature_names
@@ -102,7 +104,7 @@ _MAX_UNRESERVED_FOOTER_BYTES, _UNRESERVED_FOOTER_SHARE = 16 * 2**20, 1 / 64
 """A parsed footer below either fits in the overhead or in the limit's reserve."""
 _MEASURED_REMOTE_FILE_BYTES = _PARSER_BYTES // 8
 """Measuring a smaller one would multiply its requests. Unless it compresses over 8 times, the overhead covers it."""
-_SIZE_FIELDS = "row_byte_count", "buffer_row_byte_count", "list_names"
+_SIZE_FIELDS = "row_byte_count", "slot_count", "buffer_row_byte_count", "list_names"
 
 
 class Verification(Protocol):
@@ -662,11 +664,16 @@ class SplitReader:
 
     def complete_rows(self, roles: ChunkRoles, rows: SplitRows, hashes: np.ndarray) -> tuple[SplitRows, ChunkSummary]:
         parts = list(map(compute_corrections, roles.chunk.segments)) if self.source.corrections else []
-        return rows, roles.complete_rows(rows, hashes, np.concatenate(parts) if parts else None)
+        summary = roles.complete_rows(rows, hashes, np.concatenate(parts) if parts else None)
+        if self.encoding and self.settings.needs_encoding:
+            absent_indexes = {index for segment in roles.chunk.segments for index in segment.plan.absent_indexes}
+            evidence = collect_evidence(rows, self.encoding, self.feature_names, absent_indexes)
+            summary = replace(summary, encoding_evidence=evidence)
+        return rows, summary
 
     def explain_error(self, error: Exception) -> Exception:
         """Return `error` with the options that would make its file valid, if there are any."""
-        if not isinstance(error, InputError):
+        if not isinstance(error, InputError) or isinstance(error, MissingIndicatorError):
             return error
         files = self.source.files
         file = next((file for file in files if str(error).startswith(f"file {file.path}: ")), files[0])

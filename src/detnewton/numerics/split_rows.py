@@ -13,17 +13,18 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from detnewton.numerics.ids.block import IdBlock
-from detnewton.numerics.layout import COLUMN_GROUP_SIZE
 from detnewton.numerics.moments import ColumnMoments, combine_moments
 from detnewton.numerics.native import call_kernel, load_kernels
-from detnewton.numerics.row_block import RowBlock, RowBlockBuilder, RowRoles, allocate_aligned
+from detnewton.numerics.row_block import RowBlock, RowBlockBuilder, RowRoles
 from detnewton.numerics.stored_columns import StoredColumns
 from detnewton.numerics.summation import compute_exact_dot
 from detnewton.numerics.tile_memory import TileMemory, round_to_pages
+from detnewton.numerics.tiles import allocate_aligned
 
 _SLICE_ROW_COUNT = 32_768
 _MAX_NARROW_FEATURE_COUNT = 128
 """Up to this, slices are twice as long, because their time in the interpreter would be comparable to their kernels'."""
+_SECTION_ROW_COUNT = 2**18
 _CACHE_BYTES_PER_ROW = 32
 _COPIED_ROW_COUNT, _COPIED_COLUMN_COUNT = 1024, 32
 """A block of this shape stays in the L2 cache while it is transposed."""
@@ -46,6 +47,14 @@ class SegmentColumn(NamedTuple):
     names: list[str]
     codes: np.ndarray
     """Each row's index in `names`, or their number if the row has another value."""
+
+
+class Section(NamedTuple):
+    """Consecutive slices whose sampled statistics are computed together, because they take hundreds of NumPy calls."""
+
+    positions: range
+    """In `SplitRows.slices`."""
+    block: RowBlock
 
 
 class RowSlice:
@@ -98,8 +107,13 @@ class SplitRows:
         self.squared_weight_sum = math.fsum(block.sum_squared_weights() for block in blocks)
         self.has_impression_counts = any(block.has_impression_counts for block in blocks)
         slice_row_count = _SLICE_ROW_COUNT * (2 if feature_count <= _MAX_NARROW_FEATURE_COUNT else 1)
-        self.slices = [RowSlice(part) for block in blocks for part in block.split_rows(slice_row_count)]
-        tile_bytes = sum(round_to_pages(tiles.nbytes) for b in blocks for tiles in (b.tiles, b.error_tiles))
+        self.slices: list[RowSlice] = []
+        self.sections: list[Section] = []
+        for block in blocks:
+            parts = block.split_rows(slice_row_count)
+            self.sections += _list_sections(block, parts, len(self.slices))
+            self.slices += map(RowSlice, parts)
+        tile_bytes = sum(round_to_pages(block.tiles.byte_count) for block in blocks)
         shared = (stored.block.weights, stored.block.offsets) if stored and stored.block is not blocks[0] else ()
         arrays = (array for block in blocks for array in (block.labels, block.weights, block.offsets))
         row_bytes = sum(array.nbytes for array in arrays if id(array) not in map(id, shared))
@@ -165,21 +179,27 @@ class SplitRows:
         return list(zip(self.slices, np.split(row_values, bounds[:-1]), strict=True))
 
 
+def _list_sections(block: RowBlock, parts: list[RowBlock], first_position: int) -> list[Section]:
+    """`parts` cover `block`, and are the slices from `first_position` on."""
+    step, sections = math.ceil(len(parts) / math.ceil(block.row_count / _SECTION_ROW_COUNT)), []
+    for index in range(0, len(parts), step):
+        members, start = parts[index : index + step], parts[index].first_row - block.first_row
+        positions = range(first_position + index, first_position + index + len(members))
+        sections.append(Section(positions, block.slice_rows(start, start + sum(part.row_count for part in members))))
+    return sections
+
+
 def _evaluate_block(block: RowBlock, points: list[np.ndarray]) -> list[SliceSums]:
-    _, column_count, tile_row_count = block.tiles.shape
     shifted_columns = np.append(np.flatnonzero(block.shifts), len(block.units))
     shifts = np.append(block.shifts, 1.0)[shifted_columns]
-    stored_points = np.zeros((len(points), column_count + block.error_tiles.shape[1] + 1))
+    stored_points = block.spread_coefficients(np.array(points))
     for stored, point in zip(stored_points, points, strict=True):
-        block.spread_coefficients(point[:-1], stored)
         # The intercept may cancel a large shift, and the model must be evaluated as it is written.
         stored[-1] = compute_exact_dot(point[shifted_columns], shifts)
     sums = np.zeros((len(points), stored_points.shape[1] + 1))
     margins = np.empty((len(points), len(block.weights)), np.float32)
-    scratch = allocate_aligned((2, tile_row_count), np.float64)
-    is_used = np.zeros(stored_points.shape[1] // COLUMN_GROUP_SIZE, bool)
-    is_used[np.append(block.positions, column_count + block.error_positions) // COLUMN_GROUP_SIZE] = True
-    rows = block.tiles, block.error_tiles, is_used, block.labels, block.weights, block.offsets
+    scratch = allocate_aligned((2, block.tiles.tile_row_count), np.float64)
+    rows = block.tiles.descriptor, block.groups.positions, block.labels, block.weights, block.offsets
     call_kernel("accumulate_gradients", *rows, stored_points, scratch, sums, margins)
     return [
         SliceSums(row[-1], row[-2], block.collect_products(row), row_margins.copy() if len(points) > 1 else row_margins)
