@@ -42,7 +42,7 @@ The retrain of 100,000 files on 5 workers fell to 11.3 and 12.1 s by this change
 ## Hadoop's checksum files
 
 Lookups of `.NAME.crc` were 44% of the requests for small parts in S3. A process that has listed the directory now sends none. A worker that
-has only the leader's catalog sends one listing request for the prefix `.part-` for each packed split. A bit in the catalog would save that
+has only the leader's catalog sends one listing request for the prefix `.part-` of each directory, and keeps the answer for up to a minute. A bit in the catalog would save that
 request too, but tables have no listing, and stored catalogs would need a new format.
 
 Verification called zlib for every 512 bytes, under the GIL: 1.1 GB/s on reads of 4 MB. The CRC of a range is a linear function of its chunks'
