@@ -1,6 +1,7 @@
 """A read-only S3 endpoint on loopback. Each access key has its own bandwidth limit, like a machine's network link."""
 
 import asyncio
+import math
 import multiprocessing
 import os
 import re
@@ -72,6 +73,10 @@ class ThrottledStore:
         access_key = re.search(r"Credential=([^/]+)", request.headers["Authorization"])[1]
         with path.open("rb") as file, suppress(ConnectionError):
             await response.prepare(request)
+            if math.isinf(self._bytes_per_second):  # The loop below would limit all clients together to 0.7 GB/s.
+                await asyncio.get_running_loop().sendfile(request.transport, file, start, stop - start)
+                self._served_byte_count.value += stop - start
+                return response
             for offset in range(start, stop, _BLOCK_BYTES):
                 block = os.pread(file.fileno(), min(_BLOCK_BYTES, stop - offset), offset)
                 start_time = max(self._send_times[access_key], time.monotonic() - _BURST_SECONDS)

@@ -32,7 +32,7 @@ from detnewton.datasets.synthetic.spec import FileLayout
 from detnewton.formats.reports import RetrainState
 from testing.waiting import wait_until
 
-UNLIMITED_BYTES_PER_SECOND = 1e12
+UNLIMITED_BYTES_PER_SECOND = float("inf")
 
 
 def generate_hours(directory, arguments):
