@@ -44,3 +44,15 @@ def test_only_unreferenced_tiles_are_reused():
     assert_array_equal(reused[:512], 2)
     reused[:] = 3
     assert_array_equal(referenced, 1)
+
+
+def test_evicted_tiles_are_reused_although_smaller_mappings_are_spare():
+    evictable = []
+    memory = TileMemory(lambda: bool(evictable) and evictable.pop() is not None)
+    tiles, small_arrays = memory.allocate_bytes(2**20), [memory.allocate_bytes(2**17) for _ in range(64)]
+    tiles[:] = 1
+    evictable.append(tiles)
+    del tiles, small_arrays
+    assert memory.allocate_bytes(2**20).all()
+    memory.limit_spare_bytes(2**20)
+    assert memory.allocate_bytes(2**20).all()

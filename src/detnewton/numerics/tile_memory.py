@@ -76,7 +76,7 @@ class TileMemory:
         self.lock = threading.RLock()
         self._returned: deque[mmap.mmap] = deque()
         """Appended to by finalizers, which must not take the lock."""
-        self._spare: deque[mmap.mmap] = deque()
+        self._spare: list[mmap.mmap] = []
         self._spare_byte_count = 0
 
     def allocate_bytes(self, byte_count: int) -> np.ndarray:
@@ -101,7 +101,9 @@ class TileMemory:
     def _take_mapping(self, byte_count: int) -> mmap.mmap:
         with self.lock:
             self._collect_mappings()
-            while self._spare_byte_count < _CHOICE_FACTOR * byte_count and self._free_tiles():
+            # Mappings cannot be joined, so one of under half the size would leave most pages to be faulted in.
+            small_byte_count = sum(size for size in map(len, self._spare) if 2 * size < byte_count)
+            while self._spare_byte_count - small_byte_count < _CHOICE_FACTOR * byte_count and self._free_tiles():
                 self._collect_mappings()
             if not self._spare:
                 return create_mapping(byte_count)
@@ -144,6 +146,9 @@ class TileMemory:
             self._spare_byte_count += len(self._spare[-1])
 
     def _release_bytes(self, byte_count: int) -> None:
+        """The smallest mappings are released first, because they are the least likely to be reused whole."""
+        if byte_count > 0:
+            self._spare.sort(key=len, reverse=True)
         while self._spare and byte_count > 0:
             released = min(byte_count, len(self._spare[-1]))
             if released == len(self._spare[-1]):
