@@ -21,7 +21,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from detnewton.cache import pipeline
+from detnewton.cache import pipeline, split_loader
 from detnewton.cache.split_cache import ColumnKey
 from detnewton.datasets.listing import DataLocation, list_snapshot_files
 from detnewton.formats.reports import RoundKind
@@ -103,7 +103,7 @@ def throttle_direct_reads(mebibytes_per_second):
         return buffer
 
     direct_io._DirectInput.read_range = read_slowly
-    pipeline.is_memory_scarce = lambda: True  # The page cache of a machine that streams is too small to help.
+    split_loader.is_memory_scarce = lambda: True  # The page cache of a machine that streams is too small to help.
 
 
 class Bench:

@@ -55,7 +55,7 @@ def test_footer_is_reserved_if_it_is_large_for_the_limit(tmp_path, memory_limit,
 
 def test_large_footer_is_parsed_only_within_a_reservation_that_the_overhead_completes(tmp_path, monkeypatch):
     monkeypatch.setattr("detnewton.readers.parquet.pages._PARSED_CHUNK_BYTES", 45_000)
-    monkeypatch.setattr("detnewton.cache.pipeline.probe_split", lambda *arguments: probes.append(arguments))
+    monkeypatch.setattr("detnewton.cache.split_loader.probe_split", lambda *arguments: probes.append(arguments))
     source, probes = build_source(write_row_groups(tmp_path / "a.parquet", 10)), []
     assert check_batch_bytes(source, 25 * 10**7, [], numeric_names=["x0"]) == pytest.approx(450e6 - 230e6, rel=0.01)
     assert scan_sources(SplitPipeline(25 * 10**7, 1, lambda: None), [source]) == 20

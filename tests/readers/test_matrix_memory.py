@@ -60,12 +60,12 @@ def test_method_without_local_steps_is_refused_only_for_its_fewer_matrices(tmp_p
 def test_rows_leave_memory_for_the_matrices_of_the_current_model(tmp_path):
     """The rows take 160 MB, which would fit without the matrices."""
     pipeline = SplitPipeline(400 * 10**6, 2, lambda: None)
-    capacity = pipeline._row_capacity
+    capacity = pipeline._state.row_capacity
     assert scan_identifiers(pipeline, tmp_path / "a.parquet", 1000, 160_000) == 160_000
     assert not pipeline.get_states()[0].is_resident and pipeline._cache.used_byte_count <= 10**8
 
     assert scan_sources(pipeline, [build_source(write_columns(tmp_path / "b.parquet", build_columns(10, 2)))]) == 10
-    assert pipeline._row_capacity == capacity
+    assert pipeline._state.row_capacity == capacity
 
 
 def test_batches_are_reserved_beside_the_matrices(tmp_path):

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from detnewton.cache import pipeline as pipeline_module
+from detnewton.cache import admission as admission_module
 from detnewton.cache.pipeline import SplitPipeline
 from detnewton.cache.split_cache import CachedSplit
 from detnewton.readers.errors import DataUnavailableError
@@ -35,7 +35,7 @@ def executor():
 @pytest.fixture(autouse=True)
 def disable_timeout_and_collector(monkeypatch):
     """Neither a deadlock timeout nor a garbage collection may be needed to free memory."""
-    monkeypatch.setattr(pipeline_module, "_DEADLOCK_TIMEOUT_SECONDS", 10 * TIMEOUT_SECONDS)
+    monkeypatch.setattr(admission_module, "DEADLOCK_TIMEOUT_SECONDS", 10 * TIMEOUT_SECONDS)
     gc.disable()
     yield
     gc.enable()
@@ -46,7 +46,7 @@ def release_all_splits(pipeline):
         pipeline.close_slot(slot)
     pipeline.open_slot("other", 0, [], None, lambda: None)
     pipeline.allocate_splits({}, MODELS["dense"], [], "other")
-    wait_until(lambda: not pipeline._loads)
+    wait_until(lambda: not pipeline._state.loads)
     with pipeline._condition:
         pipeline._cache.evict_to_fit(pipeline.memory_limit + 1)
 
@@ -72,8 +72,8 @@ def test_id_window_beyond_memory_is_scanned_in_batches_within_the_limit(tmp_path
 def test_replaced_splits_free_their_memory_at_once(tmp_path):
     hours, pipeline = [write_hour(tmp_path, 0, 10)], SplitPipeline(10**9, 2, lambda: None)
     scan_window(pipeline, "dense", allocate_window(pipeline, "dense", hours))
-    wait_until(lambda: not pipeline._loads)
-    for split in pipeline._splits:
+    wait_until(lambda: not pipeline._state.loads)
+    for split in pipeline._state.splits:
         pipeline._cache.forget_split(split.cached)
     del split
     pipeline.allocate_splits({}, MODELS["dense"], ["hour-0"], "dense")
@@ -81,8 +81,8 @@ def test_replaced_splits_free_their_memory_at_once(tmp_path):
 
 
 def test_load_fails_instead_of_exceeding_the_limit_and_succeeds_once_memory_is_free(tmp_path, monkeypatch):
-    monkeypatch.setattr(pipeline_module, "_DEADLOCK_TIMEOUT_SECONDS", 0.01)
-    monkeypatch.setattr(pipeline_module, "_MEMORY_TIMEOUT_SECONDS", 0.05)
+    monkeypatch.setattr(admission_module, "DEADLOCK_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(admission_module, "_MEMORY_TIMEOUT_SECONDS", 0.05)
     hours, pipeline = [write_hour(tmp_path, 0, 10)], SplitPipeline(10**7, 2, lambda: None)
     with pipeline.reserve_buffers(10**7):
         assert scan_window(pipeline, "dense", allocate_window(pipeline, "dense", hours)) == []
@@ -108,12 +108,12 @@ def test_eviction_examines_the_holders_of_shared_tiles_once(tmp_path, monkeypatc
     (sources, _), pipeline, indices = write_hour(tmp_path, 0, 10), SplitPipeline(10**9, 2, lambda: None), []
     for scan in start_many_models(pipeline, sources, 20)[1:]:
         list(pipeline.read_scan(scan))
-    wait_until(lambda: not pipeline._loads)
+    wait_until(lambda: not pipeline._state.loads)
     list_holders = CachedSplit.list_holders
     monkeypatch.setattr(CachedSplit, "list_holders", lambda *call: indices.append(call[1]) or list_holders(*call))
 
     with pipeline._condition:
-        assert pipeline._evict_chunks(pipeline._splits, 1, lambda _: True) == 1
+        assert pipeline._state.evict_chunks(pipeline._state.splits, 1, lambda _: True) == 1
 
     assert len(indices) == FILE_COUNT
 

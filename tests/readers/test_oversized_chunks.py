@@ -6,7 +6,7 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
-from detnewton.cache import pipeline as pipeline_module
+from detnewton.cache import admission as admission_module
 from detnewton.cache.pipeline import ScanAbortedError, SplitPipeline
 from testing.split_sources import COLUMNS, build_source, write_batches
 from testing.waiting import wait_until
@@ -16,7 +16,7 @@ from tests.readers.id_windows import MODELS, allocate_window, scan_window, write
 
 @pytest.mark.parametrize("slot", ["dense", "all-ids"])
 def test_chunk_above_the_limit_waits_for_no_timeout(tmp_path, monkeypatch, caplog, slot):
-    monkeypatch.setattr(pipeline_module, "_DEADLOCK_TIMEOUT_SECONDS", 60)
+    monkeypatch.setattr(admission_module, "DEADLOCK_TIMEOUT_SECONDS", 60)
     hours, pipeline = [write_hour(tmp_path, 0, 10)], SplitPipeline(10**7, 2, lambda: None)
     indices, executor = allocate_window(pipeline, slot, hours), ThreadPoolExecutor(1)
     pipeline._cache.memory_limit = 10_000
@@ -45,7 +45,7 @@ def test_batch_that_does_not_fit_beside_the_vectors_is_refused_with_a_sufficient
     def scan_batch(memory_limit):
         pipeline = SplitPipeline(memory_limit, 2, lambda: None)
         pipeline.allocate_splits({0: source}, COLUMNS, ["hour"])
-        wait_until(lambda: pipeline.get_states()[0].is_resident or pipeline._splits[0].is_deferred)
+        wait_until(lambda: pipeline.get_states()[0].is_resident or pipeline._state.splits[0].is_deferred)
         pipeline.allocate_splits({0: source}, COLUMNS, ["hour"], vector_byte_count=26 * 10**7)
         with suppress(ScanAbortedError):
             return sum(rows.row_count for _, _, rows in pipeline.read_scan(pipeline.start_scan([0]))), pipeline

@@ -8,7 +8,7 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
-from detnewton.cache import pipeline as pipeline_module
+from detnewton.cache import loads as loads_module
 from detnewton.cache.pipeline import ColumnKey, ScanAbortedError
 from detnewton.cache.scans import MemoryPolicy
 from detnewton.datasets import fingerprint
@@ -131,7 +131,7 @@ def test_verified_tiles_serve_a_second_model():
 @pytest.mark.parametrize("kind", ["error", "hang"])
 @pytest.mark.parametrize("fingerprint_kind", ["paged", None])
 def test_unreadable_column_stops_only_the_model_that_uses_it(executor, monkeypatch, kind, fingerprint_kind):
-    monkeypatch.setattr(pipeline_module, "_STALL_TIMEOUT_SECONDS", 0.5)
+    monkeypatch.setattr(loads_module, "_STALL_TIMEOUT_SECONDS", 0.5)
     worker = Worker(FaultyStore())
     fault = worker.store.add_fault(kind, "x6", math.inf)
     healthy = Retrain(worker, "healthy", FEATURE_NAMES[:4], fingerprint_kind=fingerprint_kind)

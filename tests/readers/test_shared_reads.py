@@ -8,8 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+from detnewton.cache import admission as admission_module
 from detnewton.cache import pipeline as pipeline_module
 from detnewton.cache import scans as scans_module
+from detnewton.cache import split_loader as loader_module
 from detnewton.cache.scans import MemoryPolicy
 from detnewton.formats.splits import Split
 from detnewton.objective.basis import Basis
@@ -62,7 +64,9 @@ def test_concurrent_models_share_one_read_and_one_copy_of_the_features(tmp_path,
 
     check_results(pipeline, sources, MODELS, results)
     assert measure_reads(pipeline, sources) < 1.1
-    assert len({rows.stored for split in pipeline._splits for rows in split.cached.chunks.values()}) == len(sources)
+    assert len({rows.stored for split in pipeline._state.splits for rows in split.cached.chunks.values()}) == len(
+        sources
+    )
 
 
 def test_late_models_take_the_tiles_of_a_model_that_has_all_their_features(tmp_path):
@@ -73,9 +77,9 @@ def test_late_models_take_the_tiles_of_a_model_that_has_all_their_features(tmp_p
 
     check_results(pipeline, sources, MODELS, scan_together(pipeline, sources, MODELS))
     assert measure_reads(pipeline, sources) < 1.2
-    assert len({rows.stored for split in pipeline._splits for rows in split.cached.chunks.values()}) == 2
+    assert len({rows.stored for split in pipeline._state.splits for rows in split.cached.chunks.values()}) == 2
     gc.collect()
-    assert pipeline._cache.used_byte_count == pipeline._count_allocated_bytes()
+    assert pipeline._cache.used_byte_count == pipeline._state.count_allocated_bytes()
 
 
 @pytest.mark.parametrize(
@@ -153,7 +157,7 @@ def test_every_model_gets_the_moments_of_its_own_rows(tmp_path, unselected_value
 @pytest.mark.parametrize("is_closed", [True, False])
 def test_retrain_whose_pilot_never_starts_blocks_no_other(tmp_path, monkeypatch, is_closed):
     monkeypatch.setattr(scans_module, "_PIN_SECONDS", 600 if is_closed else 0.1)
-    monkeypatch.setattr(pipeline_module, "_DEADLOCK_TIMEOUT_SECONDS", 0.05)
+    monkeypatch.setattr(admission_module, "DEADLOCK_TIMEOUT_SECONDS", 0.05)
     sources, pipeline = write_sources(tmp_path, [8000] * 12), create_pipeline(6 * 10**6)
     held, other = MODELS["clicks"], MODELS["germany"]
     pipeline.open_slot("other", 0, ["hour"], None, lambda: None)
@@ -161,7 +165,7 @@ def test_retrain_whose_pilot_never_starts_blocks_no_other(tmp_path, monkeypatch,
     pipeline.open_slot("held", 1, ["hour"], held, lambda: None)
     pipeline.set_policy(MemoryPolicy.HOLD, slot="held")
     pipeline.allocate_splits(sources, held, ["hour"], "held")
-    wait_until(lambda: len(pipeline._loads) == 3 and all(load.needs_memory for load in pipeline._loads))
+    wait_until(lambda: len(pipeline._state.loads) == 3 and all(load.needs_memory for load in pipeline._state.loads))
     pipeline.allocate_splits(sources, other, ["hour"], "other")
     scan = pipeline.start_scan(sources, slot="other")
     if is_closed:
@@ -201,7 +205,7 @@ def test_wide_model_of_a_lower_priority_does_not_join_the_load_of_a_narrow_one(t
 
 
 def test_models_beyond_memory_wait_for_each_others_anchors_and_read_once(tmp_path, used_byte_counts, monkeypatch):
-    monkeypatch.setattr(pipeline_module, "probe_pages", lambda *_: None)  # Here they would be a sixth of the bytes.
+    monkeypatch.setattr(loader_module, "probe_pages", lambda *_: None)  # Here they would be a sixth of the bytes.
     sources, pipeline = write_sources(tmp_path, [8000] * 30), create_pipeline(20 * 10**6)
     for slot in MODELS:
         pipeline.set_policy(MemoryPolicy.HOLD, slot=slot)
@@ -223,7 +227,7 @@ def test_models_beyond_memory_wait_for_each_others_anchors_and_read_once(tmp_pat
 
 def test_pinned_model_whose_load_is_queued_learns_that_memory_is_full(tmp_path, monkeypatch):
     """The reserved bytes stand for memory that is in use, and is neither allocated nor evictable."""
-    monkeypatch.setattr(pipeline_module, "_DEADLOCK_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(admission_module, "DEADLOCK_TIMEOUT_SECONDS", 0.01)
     sources, pipeline = write_sources(tmp_path, [2000]), create_pipeline(20 * 10**6)
     pipeline._cache.reserve_bytes(0, 20 * 10**6)
     pipeline.open_slot("clicks", 0, ["hour"], MODELS["clicks"], lambda: None)

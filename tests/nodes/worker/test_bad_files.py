@@ -7,7 +7,9 @@ from pathlib import Path
 import pandas as pd
 import pytest
 
+from detnewton.cache import loads as loads_module
 from detnewton.cache import pipeline as pipeline_module
+from detnewton.cache import split_loader as loader_module
 from detnewton.cache.pipeline import SplitPipeline
 from detnewton.datasets import fingerprint_cache
 from detnewton.datasets.fingerprint import FileHashes
@@ -62,7 +64,7 @@ def test_hung_files_do_not_block_the_other_profiles(tmp_path, monkeypatch):
 
 
 def test_hung_files_do_not_block_the_other_loads(tmp_path, monkeypatch, reads):
-    monkeypatch.setattr(pipeline_module, "_STALL_TIMEOUT_SECONDS", 0.05)
+    monkeypatch.setattr(loads_module, "_STALL_TIMEOUT_SECONDS", 0.05)
     for index in range(4):
         reads.stall_file(f"part-{index:03}")
     pipeline = start_pipeline(write_sources(tmp_path, [100] * 6))
@@ -117,6 +119,7 @@ def stall_files(monkeypatch, reads, hung_count, hangs_at_start):
         monkeypatch.setattr(DataFile, "read_blocks", read_controlled_blocks)
     for module, name in ((pipeline_module, "estimate_parser_bytes"), (profiler_module, "estimate_profile_bytes")):
         monkeypatch.setattr(module, name, lambda *_: 10**12)
+    for module in loads_module, profiler_module:
         monkeypatch.setattr(module, "_STALL_TIMEOUT_SECONDS", 0.05)
     return [reads.stall_file(f"part-{index:03}") for index in range(hung_count)]
 
@@ -137,17 +140,19 @@ def test_buffers_of_hung_files_do_not_block_the_other_loads(tmp_path, monkeypatc
 
 def test_load_that_has_given_up_its_buffers_probes_its_file(tmp_path, monkeypatch, reads):
     """It stalls in its checks, and then sees no other reader. Without a probe, several such loads can all hang."""
-    check_batch_bytes, gate, probes = pipeline_module.check_batch_bytes, threading.Event(), []
+    check_batch_bytes, gate, probes = loader_module.check_batch_bytes, threading.Event(), []
 
     def check_slowly(*arguments, **options):
         gate.wait(60)
         return check_batch_bytes(*arguments, **options)
 
     stall_files(monkeypatch, reads, 0, hangs_at_start=False)
-    monkeypatch.setattr(pipeline_module, "check_batch_bytes", check_slowly)
-    monkeypatch.setattr(pipeline_module, "probe_split", lambda *arguments: probes.append(arguments))
+    monkeypatch.setattr(loader_module, "check_batch_bytes", check_slowly)
+    monkeypatch.setattr(loader_module, "probe_split", lambda *arguments: probes.append(arguments))
     pipeline = start_pipeline(write_sources(tmp_path, [100]))
-    wait_until(lambda: pipeline.get_states() and any(load.has_released_parser_bytes for load in [*pipeline._loads]))
+    wait_until(
+        lambda: pipeline.get_states() and any(load.has_released_parser_bytes for load in [*pipeline._state.loads])
+    )
     gate.set()
     wait_until(lambda: pipeline.get_states()[0].summary)
     assert probes
@@ -236,7 +241,7 @@ def test_large_batch_waits_for_one_of_a_lower_priority(tmp_path, reads):
     pipeline.allocate_splits(sources, COLUMNS, ["hour"])
     scan = pipeline.start_scan([1])
 
-    assert [load.owner.index for load in pipeline._loads] == [0]
+    assert [load.owner.index for load in pipeline._state.loads] == [0]
     gate.set()
     assert sum(rows.row_count for _, _, rows in pipeline.read_scan(scan)) == 100_000
 

@@ -9,7 +9,8 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from detnewton.cache import pipeline as pipeline_module
+from detnewton.cache import loads as loads_module
+from detnewton.cache import split_loader as loader_module
 from detnewton.cache.pipeline import SplitPipeline
 from detnewton.formats.settings import DataSettings
 from detnewton.loading.probes import probe_split
@@ -26,7 +27,7 @@ from tests.nodes.worker.profilers import create_profiler
 
 @pytest.fixture(autouse=True)
 def shorten_stall_timeouts(monkeypatch):
-    for module in pipeline_module, profiler_module:
+    for module in loads_module, profiler_module:
         monkeypatch.setattr(module, "_STALL_TIMEOUT_SECONDS", 0.05)
 
 
@@ -76,14 +77,14 @@ def test_loads_that_resume_at_once_return_to_the_queue(tmp_path, monkeypatch, re
     wait_until(lambda: all(reads.counts[f"part-{index:03}"] for index in range(100)))
     decoding_readers, is_released, load_chunk = [], threading.Event(), SplitReader.load_chunk
     monkeypatch.setattr(SplitReader, "load_chunk", load_after_release)
-    monkeypatch.setattr(pipeline_module, "_STALL_TIMEOUT_SECONDS", 1000)
+    monkeypatch.setattr(loads_module, "_STALL_TIMEOUT_SECONDS", 1000)
     with pipeline._condition:
-        for load in pipeline._loads:
+        for load in pipeline._state.loads:
             load.progress_time -= 2000
     try:
         for gate in gates[50:]:
             gate.set()
-        wait_until(lambda: len(pipeline._loads) == 50 + len(decoding_readers))
+        wait_until(lambda: len(pipeline._state.loads) == 50 + len(decoding_readers))
         assert len(decoding_readers) == 35  # The usual three, and 32 more.
     finally:
         for gate in is_released, *gates:
@@ -155,7 +156,7 @@ def test_chunks_of_hung_parquet_files_leave_memory_for_the_other_files(
 def test_loads_of_many_small_files_keep_few_of_them_open(tmp_path, monkeypatch):
     """An open file with 400 columns takes 1.7 MB. Splits of 10 MB leave no memory free, and those of 10 kB all."""
     monkeypatch.setattr(SplitPipeline, "_run_load", lambda *_: None)
-    monkeypatch.setattr(pipeline_module, "_STALL_TIMEOUT_SECONDS", 1000)
+    monkeypatch.setattr(loads_module, "_STALL_TIMEOUT_SECONDS", 1000)
     pq.write_table(pa.table(build_columns(10, 2)), path := tmp_path / "a.parquet")
     source, columns = build_source(path), COLUMNS._replace(feature_names=tuple(map(str, range(400))))
     for file_count, byte_count, expected_count in (1, 10**4, 33), (100, 10**7, 3), (100, 10**4, 8):
@@ -164,13 +165,13 @@ def test_loads_of_many_small_files_keep_few_of_them_open(tmp_path, monkeypatch):
         sources = [source._replace(split=split, files=source.files * file_count) for split in splits]
         pipeline = SplitPipeline(3 * 10**8, 32, lambda: None)
         pipeline.allocate_splits(dict(enumerate(sources)), columns, ["hour"])
-        assert len(pipeline._loads) == expected_count
+        assert len(pipeline._state.loads) == expected_count
 
 
 def test_row_group_is_probed_once_for_all_its_chunks_and_scans(tmp_path, monkeypatch):
     pq.write_table(pa.table(build_columns(10**6, 2)), path := tmp_path / "a.parquet", row_group_size=500_000)
     pipeline, probed_row_groups = SplitPipeline(10**7, 2, lambda: None), []
-    monkeypatch.setattr(pipeline_module, "probe_pages", lambda pages, _: probed_row_groups.extend(pages.row_groups))
+    monkeypatch.setattr(loader_module, "probe_pages", lambda pages, _: probed_row_groups.extend(pages.row_groups))
     pipeline.allocate_splits({0: build_source(path)}, COLUMNS, ["hour"])
     for _ in range(2):
         row_counts = [rows.row_count for _, _, rows in pipeline.read_scan(pipeline.start_scan([0]))]

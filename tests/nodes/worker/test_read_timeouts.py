@@ -16,7 +16,9 @@ import pandas as pd
 import psutil
 import pytest
 
+from detnewton.cache import loads as loads_module
 from detnewton.cache import pipeline as pipeline_module
+from detnewton.cache import split_loader as loader_module
 from detnewton.cache.pipeline import SplitPipeline
 from detnewton.datasets import fingerprint_cache
 from detnewton.datasets.fingerprint_cache import FingerprintCache, FingerprintRequest
@@ -36,7 +38,7 @@ KINDS = pytest.mark.parametrize("kind", ["loads", "profiles"])
 
 @pytest.fixture(autouse=True)
 def shorten_timeouts(monkeypatch):
-    for module in pipeline_module, profiler_module:
+    for module in loads_module, profiler_module:
         monkeypatch.setattr(module, "_STALL_TIMEOUT_SECONDS", 0.05)
     monkeypatch.setattr(profiler_module, "_POLL_SECONDS", 0.01)
     monkeypatch.setattr(fingerprint_cache, "HANG_TIMEOUT_SECONDS", 0.05)
@@ -96,7 +98,7 @@ def test_files_that_hang_after_their_probe_do_not_block_the_other_files(tmp_path
 
     sources, is_released = write_files(tmp_path, suffix), threading.Event()
     intercept_reads(monkeypatch, intercept, min_byte_count=ROW_COUNT)  # Footers are read before the reservation.
-    for module in pipeline_module, profiler_module:
+    for module in loader_module, profiler_module:
         for name in "probe_split", "probe_pages", "check_batch_bytes":
             monkeypatch.setattr(module, name, lambda *_, **__: 0, raising=False)
     with ThreadPoolExecutor() as executor:

@@ -12,13 +12,8 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
-from detnewton.cache.pipeline import (
-    ScanAbortedError,
-    SplitPipeline,
-    SplitSource,
-    has_parser_memory,
-    needs_full_probe,
-)
+from detnewton.cache.loads import has_parser_memory, needs_full_probe
+from detnewton.cache.pipeline import ScanAbortedError, SplitPipeline, SplitSource
 from detnewton.datasets.listing import measure_split
 from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import InputError
