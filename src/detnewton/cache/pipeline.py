@@ -616,6 +616,8 @@ class SplitPipeline:
         with self._condition:
             self._state.loads.remove(load)
             self._cache.release_bytes(load.parser_byte_count)
+            for member in load.members:
+                member.read_share = 0.0
             owners = load.list_owners()
             for owner in owners:
                 if failure and _has_same_expectation(owner.source, source):
