@@ -76,9 +76,7 @@ def test_default_id_l2_ignores_a_fractional_factor_of_the_impression_counts(tmp_
     check_expectation(penalties[1] > penalties[0] / 2, penalties)
 
 
-@pytest.mark.parametrize(
-    "decimal", [".", pytest.param(",", marks=expect_known_issue("a shared field is matched by key"))]
-)
+@pytest.mark.parametrize("decimal", [".", ","])
 def test_served_evaluation_scores_the_float_spelling_of_an_integer_id(start_cluster, tmp_path, decimal):
     rows = pa.table(generate_columns(0, ROW_COUNT))
     for hour in range(2):
@@ -91,6 +89,22 @@ def test_served_evaluation_scores_the_float_spelling_of_an_integer_id(start_clus
     expected_loss = np.logaddexp(0, np.where(rows["label"], -margins, margins)).mean()
     loss = retrain_hour(cluster, 1, ids=["ad"]).served_evaluation.log_loss
     check_expectation(loss == pytest.approx(expected_loss, rel=1e-6), (loss, expected_loss))
+
+
+@pytest.mark.parametrize("text_type", [pa.string(), pa.binary()], ids=["shared field", "other keys"])
+def test_gate_scores_a_model_of_integer_ids_on_a_column_that_has_become_text(start_cluster, tmp_path, text_type):
+    rows = pa.table(generate_columns(0, ROW_COUNT))
+    ids = [None if index % 5 == 0 else value for index, value in enumerate(rows["ad"].to_pylist())]
+    texts = pa.array(["house" if value is None else str(value) for value in ids]).cast(text_type)
+    index = rows.schema.get_field_index("ad")
+    for hour, table in enumerate([rows, rows.set_column(index, "ad", texts)]):
+        (tmp_path / f"data/hour-{hour}").mkdir(parents=True)
+        pq.write_table(table, tmp_path / f"data/hour-{hour}/0.parquet")
+    cluster = start_cluster(tmp_path / "data", "--workers=1", replica_count=1)
+    assert retrain_hour(cluster, 0, ids=["ad"]).state == "published"
+    margins = cluster.client.get_model().compute_margins(rows.set_column(index, "ad", pa.array(ids)))
+    expected_loss = np.logaddexp(0, np.where(rows["label"], -margins, margins)).mean()
+    assert retrain_hour(cluster, 1, ids=["ad"]).served_evaluation.log_loss == pytest.approx(expected_loss, rel=1e-5)
 
 
 @pytest.mark.parametrize(

@@ -187,13 +187,12 @@ def test_gate_has_a_segment_for_each_number_of_zero_decimals(tmp_path):
     check_expectation(row_counts == [100] * 3, row_counts)
 
 
-@expect_known_issue("the file equals one whose text ids include the code NA")
 def test_null_scores_as_na_among_the_integer_ids_of_a_csv_file(tmp_path):
     pyarrow.csv.write_csv(
         build_rows(["1", "2", "NA"]), tmp_path / "rows.csv", pyarrow.csv.WriteOptions(quoting_style="none")
     )
     margins = train_model(tmp_path, ids=("code",)).compute_margins({"code": ["NA", None], "x": [0, 0]})
-    check_expectation(margins[0] == margins[1], margins)
+    assert margins[0] == margins[1]
 
 
 def test_array_that_drops_trailing_bytes_is_refused():

@@ -7,7 +7,7 @@
 - [Concurrent saves left a model without its coefficient file](concurrent-saves-remove-coefficient-file.md)
 - [One category with a control byte made the padding of all categories count](control-byte-makes-padding-count.md)
 - [A cross scored the cell 1 of a boolean column as unseen](cross-ignores-type-of-feature.md)
-- [Integer ids that a CSV writer spelled as floats scored as unseen (open in training)](csv-float-spelling-of-id-is-unseen.md)
+- [Integer ids that a CSV writer spelled as floats scored as unseen](csv-float-spelling-of-id-is-unseen.md)
 - [`NA` among the integer ids of a CSV file is an id (open)](csv-na-is-an-id.md)
 - [A connection that was cut inside the headers ended `follow_models`](cut-in-headers-ends-follower.md)
 - [A damaged cache file was served as the confirmed model](damaged-cache-file-is-confirmed.md)

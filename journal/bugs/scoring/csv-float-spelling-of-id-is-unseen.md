@@ -1,4 +1,4 @@
-# Integer ids that a CSV writer spelled as floats scored as unseen (open in training)
+# Integer ids that a CSV writer spelled as floats scored as unseen
 
 - **Found by:** a model that wrote none of the code, testing clients and connectors.
 - **Symptom:** A data frame holds integer ids with a null as floats. pandas with a decimal comma wrote `117,0`, and Arrow `2.3456789029e+10`. Scores differed from those of the Parquet file by up to 0.30, without an error.
@@ -17,3 +17,4 @@
 - **Proof:** With a decimal comma, pandas writes the float 12.0 and the text `12,0` as the same bytes. So training cannot refuse or convert one and keep the other.
   An exponent form is also a valid text id. Looking up an unseen integer under those spellings would change the scores of stored models.
   `test_text_ids_with_the_bytes_of_float_spellings_train` asserts the equal bytes, and that the text ids train.
+- **Later fix:** [A model now records integer ids](../../decisions/integer-ids.md), which settles the open cases above.

@@ -40,9 +40,11 @@ def merge_id_types(id_types: Iterable[IdType]) -> IdType:
     return IdType.TEXT_OR_BOOLEAN if types & {IdType.NUMBER, IdType.TEXT_OR_BOOLEAN} else IdType.TEXT_OR_BINARY
 
 
-class StoredIdColumn(msgspec.Struct, frozen=True, order=True):
+class StoredIdColumn(msgspec.Struct, frozen=True, order=True, omit_defaults=True):
     """What one file's schema declares for a column of an id field."""
 
     name: str
     id_type: IdType
     is_list: bool
+    is_integer: bool = False
+    """Its type holds only integer ids, or the first rows of a CSV file do. Loading checks the other rows."""

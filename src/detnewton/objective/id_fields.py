@@ -77,7 +77,9 @@ def assign_id_types(encoding: Encoding, stored_columns: Collection[StoredIdColum
             id_type = _ID_TYPES[feature.category_type]
         else:
             id_type = IdType.INTEGER if types == {IdType.INTEGER} else IdType.NUMBER
-        return replace(column, id_type=id_type, is_list=column.is_list or any(item.is_list for item in stored))
+        is_list = column.is_list or any(item.is_list for item in stored)
+        is_integer = feature is None and bool(stored) and all(item.is_integer for item in stored)
+        return replace(column, id_type=id_type, is_list=is_list, is_integer=is_integer)
 
     fields = (replace(field, columns=tuple(map(assign_type, field.columns))) for field in encoding.id_fields)
     return replace(encoding, id_fields=tuple(fields))

@@ -52,6 +52,14 @@ def choose_id_type(data_type: pa.DataType) -> IdType:
     return IdType.INTEGER if data_type.id in NUMBER_DTYPES or _is_formatted(data_type) else IdType.TEXT
 
 
+def has_only_integer_ids(data_type: pa.DataType) -> bool:
+    """A float id must be an integer. A decimal with a scale may have a fraction."""
+    data_type = _get_cell_type(data_type)
+    if pa.types.is_decimal(data_type):
+        return bool(data_type.scale <= 0)
+    return data_type.id in NUMBER_DTYPES or pa.types.is_null(data_type)
+
+
 def _is_formatted(data_type: pa.DataType) -> bool:
     return bool(pa.types.is_boolean(data_type) or pa.types.is_decimal(data_type) or pa.types.is_null(data_type))
 

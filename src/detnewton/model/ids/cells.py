@@ -63,6 +63,8 @@ class IdCells:
     """For texts. None stands for the rule of a column without an `id_type`."""
     number_items: Sequence[Any] = ()
     """Empty, or a value for each of `items`. Scoring looks up an unseen item as its value if that is a number."""
+    has_non_integers: bool = False
+    """Only in training: the column has `IdColumn.is_integer`, but a cell of a CSV file shows that it is text."""
 
 
 def convert_cells(values: Any, id_type: IdType | None = None) -> IdCells:
@@ -161,7 +163,7 @@ def _convert_objects(id_type: IdType | None, cells: list[Any]) -> IdCells:
         part and not isinstance(cell, str | bytes | UUID) for cell, part in zip(cells, parts, strict=True)
     )
     number_items = cells if any(issubclass(cell_type, Decimal) for cell_type in types) else ()
-    return IdCells(_pack_parts(parts), has_numbers=has_numbers, number_items=number_items)
+    return IdCells(pack_parts(parts), has_numbers=has_numbers, number_items=number_items)
 
 
 def _encode_cell(id_type: IdType | None, index: int, cell: Any) -> bytes:
@@ -181,14 +183,14 @@ def _pack_texts(texts: list[str]) -> PackedTexts:
     content = (_SEPARATOR.join(texts) + _SEPARATOR).encode(errors="backslashreplace")
     if content.count(ord(_SEPARATOR)) == len(texts):
         return PackedTexts(content, len(texts))
-    return _pack_parts([text.encode(errors="backslashreplace") for text in texts])
+    return pack_parts([text.encode(errors="backslashreplace") for text in texts])
 
 
-def _pack_parts(parts: list[bytes]) -> PackedTexts:
+def pack_parts(parts: list[bytes]) -> PackedTexts:
     return PackedTexts(b"".join(parts), len(parts), np.array([0, *accumulate(map(len, parts))]))
 
 
-def _join_texts(parts: Sequence[Any]) -> tuple[Any, np.ndarray, np.ndarray]:
+def join_texts(parts: Sequence[Any]) -> tuple[Any, np.ndarray, np.ndarray]:
     """Return the content, the starts and the stops of `PackedTexts`, of which all or none have `bounds`."""
     content = parts[0].content if len(parts) == 1 else b"".join([part.content for part in parts])
     if parts[0].bounds is None:
@@ -205,7 +207,7 @@ def _join_texts(parts: Sequence[Any]) -> tuple[Any, np.ndarray, np.ndarray]:
 
 def _compute_text_keys(parts: Sequence[PackedTexts], rule: IdentityRule, hasher: KeyHasher) -> np.ndarray:
     """Python finds the identity of each distinct text that may differ from it."""
-    content, starts, stops = _join_texts(parts)
+    content, starts, stops = join_texts(parts)
     keys, is_irregular = hasher.hash_texts(content, starts, stops)
     if not rule.keeps_regular_text:
         is_irregular = stops > starts
@@ -219,7 +221,7 @@ def _compute_text_keys(parts: Sequence[PackedTexts], rule: IdentityRule, hasher:
 
 
 def hash_identities(identities: list[str], hasher: KeyHasher) -> np.ndarray:
-    return hasher.hash_texts(*_join_texts([_pack_texts(identities)]))[0]
+    return hasher.hash_texts(*join_texts([_pack_texts(identities)]))[0]
 
 
 def compute_item_keys(columns: Sequence[IdCells], hasher: KeyHasher = NUMPY_HASHER) -> list[np.ndarray]:

@@ -15,8 +15,10 @@ from detnewton.model.ids.fields import (
     FieldEntries,
     convert_id_column,
     cross_entries,
+    expand_items,
     iterate_cross_blocks,
 )
+from detnewton.model.ids.integer_ids import require_integer_ids
 from detnewton.model.terms import NumericTerm, TermSet
 
 _BLOCK_KEY_COUNT = 2**13
@@ -40,6 +42,9 @@ class IdScorer:
         self.scalar_columns.update(column for column in self.columns if column.id_type and not column.is_list)
         self._coefficients, self._load_functions = coefficients, load_functions
         self._column_indices = [list(map(self.columns.index, field.columns)) for field in fields]
+        trained_fields = [field for field, count in zip(fields, coefficients.id_counts, strict=True) if count]
+        self.trained_names = {column.name for column in list_id_columns(trained_fields)}
+        """The columns that have a coefficient. Any other was null in training, so its type says nothing."""
 
     def _choose_functions(self, cell_count: int) -> ScoringFunctions:
         """A program whose columns have one cell does not pay for loading the kernels."""
@@ -50,7 +55,10 @@ class IdScorer:
         converted = {}
         for column, cells in values.items():
             try:
-                converted[column] = convert_id_column(column, cells)
+                item = convert_id_column(column, cells)
+                if column.is_integer and column.name in self.trained_names and isinstance(item, IdCells):
+                    item = require_integer_ids(item)
+                converted[column] = item
             except CellError as error:
                 raise InputError(f"column {column.name!r}: {error} (row index {error.row_index})") from None
             except (TypeError, ValueError, NotImplementedError) as error:
@@ -105,6 +113,14 @@ class IdScorer:
                 margins[start : start + step] += terms.sum(axis=0, dtype=np.float64)
         return margins
 
+    def find_seen_cells(self, column: IdColumn, cells: IdCells) -> np.ndarray:
+        """Return whether each entry of `cells` has a coefficient in the field that consists of `column`."""
+        keys = expand_items(cells, *compute_item_keys([cells]))
+        for index, field in enumerate(self.fields):
+            if field.columns == (column,):
+                return np.asarray(self._coefficients.get_table().find_coefficients(keys, np.array([index])) != 0)
+        return np.zeros(len(keys), bool)
+
     def find_coefficient(self, field_name: str, cells: Sequence[Any]) -> float:
         names = [field.name for field in self.fields]
         if field_name not in names:
@@ -113,7 +129,7 @@ class IdScorer:
         if len(cells) != len(columns) or any(np.ndim(cell) for cell in cells):
             raise InputError(f"field {field_name!r} needs {len(columns)} scalar values, got {list(cells)}")
         values = {
-            IdColumn(column.name, column.edges, id_type=column.id_type): [cell]
+            IdColumn(column.name, column.edges, id_type=column.id_type, is_integer=column.is_integer): [cell]
             if column.edges is None
             else np.array([cell], float)
             for column, cell in zip(columns, cells, strict=True)
