@@ -25,6 +25,7 @@
 ## Id models
 
 - [Ids are 64-bit keys in a vocabulary](id-keys.md)
+- [A model records that a column held only integer ids](integer-ids.md)
 - [The optimizer of id models](id-optimizer.md)
 - [Id rounds on the cluster](id-rounds.md)
 - [Storing and serving id models](id-storage.md)

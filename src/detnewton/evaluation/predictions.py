@@ -78,7 +78,7 @@ def _multiply_columns(span: RowSpan, terms: Sequence[Term]) -> np.ndarray:
 
 
 def _read_id_column(scorer: IdScorer, span: RowSpan, column: IdColumn) -> FieldEntries:
-    parts = read_id_parts(replace(span, read_batches=lambda _name: None), column, is_scored=True)
+    parts = read_id_parts(replace(span, read_batches=lambda _name: None), column, is_scored=True, scorer=scorer)
     return join_entries([entries for part in parts for entries in scorer.hash_columns({column: part})])
 
 

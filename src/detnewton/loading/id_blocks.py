@@ -10,7 +10,7 @@ import numpy as np
 from detnewton.loading.chunks import Chunk, Segment
 from detnewton.loading.id_pages import DecodedIds, decode_id_columns
 from detnewton.model.encoding import IdColumn, IdField, list_id_columns
-from detnewton.model.id_types import StoredIdColumn
+from detnewton.model.id_types import IdType, StoredIdColumn
 from detnewton.model.ids.cells import IdCells, compute_item_keys
 from detnewton.model.ids.fields import FieldEntries, cross_entries, expand_items, join_entries
 from detnewton.model.ids.keys import mix_bits
@@ -92,6 +92,8 @@ def load_id_blocks(
                 (keys,) = compute_item_keys([part], COMPILED_HASHER)
                 parts.append(FieldEntries(expand_items(part, keys), part.offsets))
                 slots += [expand_items(part, dictionary.assign_slots(keys))] if dictionary else []
+                if part.has_non_integers:
+                    uncovered_columns.add(StoredIdColumn(column.name, IdType.TEXT, is_list=False))
             else:
                 parts.append(part)
                 slots += [dictionary.assign_slots(part.keys)] if dictionary else []

@@ -76,6 +76,8 @@ class IdColumn(msgspec.Struct, frozen=True, omit_defaults=True, cache_hash=True)
     """It has a list type. Without `id_type`, this is recorded only if the setting `ids` names it."""
     id_type: IdType | None = None
     """None for buckets, vectors and binary categories, and in a model of release 0.5.0."""
+    is_integer: bool = False
+    """Every id of the window was an integer, so text cells follow `model.ids.integer_ids`."""
 
     @property
     def key_type(self) -> IdType | None:
@@ -144,9 +146,8 @@ class Encoding(msgspec.Struct, frozen=True, kw_only=True):
 
     def list_text_names(self) -> list[str]:
         """Return the columns that may hold text."""
-        columns = (
-            item for item in list_id_columns(self.id_fields or ()) if item == IdColumn(item.name, id_type=item.id_type)
-        )
+        id_columns = list_id_columns(self.id_fields or ())
+        columns = (item for item in id_columns if item.edges is None and not (item.vector_length or item.is_list))
         return list(dict.fromkeys([*self.list_categorical_names(), *(column.name for column in columns)]))
 
     def list_numeric_names(self) -> list[str]:

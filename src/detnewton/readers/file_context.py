@@ -34,6 +34,13 @@ class TextFormat(msgspec.Struct, frozen=True):
     """`cell_text.collect_evidence` of each column's first cells, or of all."""
     decimal_comma_column: str | None = None
     """One that shows the file's writer to use decimal commas, whether or not it is read."""
+    integer_columns: list[str] = []
+    """The `fold_name` of each column whose first cells satisfy `are_integer_ids`."""
+
+    @property
+    def allows_comma_in_ids(self) -> bool:
+        """Whether the id `117,0` is an integer. Beside decimal points, it is a pair of codes."""
+        return self.decimal == "," or ["."] not in map(list_decimals, self.evidence.values())
 
 
 def _extend_evidence(evidence: Evidence, column: pa.ChunkedArray, skipped_suffixes: Iterable[str] = ()) -> Evidence:

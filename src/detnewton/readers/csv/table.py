@@ -11,7 +11,8 @@ import pyarrow as pa
 
 from detnewton.datasets.snapshots import DataFile
 from detnewton.formats.settings import CsvDialect
-from detnewton.model.cell_text import collect_evidence, list_decimals, parse_number
+from detnewton.model.cell_text import collect_evidence, fold_name, list_decimals, parse_number
+from detnewton.model.ids.integer_ids import are_integer_ids
 from detnewton.readers.csv.header import LINE_COLUMN, EmptyRows, open_text, read_header
 from detnewton.readers.csv.truncation import check_last_line
 from detnewton.readers.file_context import TextFormat, scan_evidence
@@ -34,6 +35,9 @@ def open_csv(file: DataFile, dialect: CsvDialect, empty_rows: EmptyRows, max_spa
     comma_names = (name for name in columns if not has_lists and list_decimals(evidence[name]) == [","])
     comma_name = next((name for name in comma_names if _has_only_numbers(columns[name], ",")), None)
     text_format = TextFormat(header.delimiter, dialect.decimal or None, evidence, comma_name)
+    allows_comma = text_format.allows_comma_in_ids
+    integer_names = [fold_name(name) for name in header.names if are_integer_ids(columns.get(name, ()), allows_comma)]
+    text_format = msgspec.structs.replace(text_format, integer_columns=integer_names)
     content = msgspec.json.encode(text_format, order="sorted")
     fields = [*((name, pa.string()) for name in header.names), (LINE_COLUMN, pa.int64())]
 
