@@ -13,6 +13,7 @@ from detnewton.control.state import ClusterState
 from detnewton.nodes.coordinator.http.replicas import change_replicas
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.storage.consensus.membership import FIRST_GENERATION, Membership
+from tests.control.world import CONFIG
 
 REPLICAS = [ReplicaConfig(name, f"https://{name}:1", f"https://{name}:2") for name in "abc"]
 RESTORE_REVISION = 1000
@@ -20,7 +21,7 @@ RESTORE_REVISION = 1000
 
 def create_term():
     state = ClusterState(revision=RESTORE_REVISION, minimum_revision=RESTORE_REVISION)
-    return LeaderTerm(Mock(), Mock(), state, Mock(), Mock(), Mock())
+    return LeaderTerm(Mock(), Mock(), state, CONFIG, Mock(), Mock())
 
 
 async def send_request(revision, term=None):
