@@ -25,6 +25,7 @@
 ## Id models
 
 - [Ids are 64-bit keys in a vocabulary](id-keys.md)
+- [A model records that a column held only integer ids](integer-ids.md)
 - [The optimizer of id models](id-optimizer.md)
 - [Id rounds on the cluster](id-rounds.md)
 - [Storing and serving id models](id-storage.md)
@@ -61,6 +62,7 @@
 - [GCS and Azure on emulators](gcs-and-azure.md)
 - [Databricks' commit markers](commit-markers.md)
 - [The S3 client, and listings](object-store-client.md)
+- [Throttling, deadlines and credentials](store-throttling.md)
 - [Reading files from an object store](object-store-reads.md)
 - [The CPU time of a remote load](object-store-cpu-time.md)
 - [Reading tables as other programs write them](table-reading.md)

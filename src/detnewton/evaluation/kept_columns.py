@@ -14,7 +14,11 @@ from detnewton.model import Model
 from detnewton.model.arrow_arrays import replace_view_types
 from detnewton.readers.column_mapping import MappedColumn, decode_leaf_columns, map_nested_structs
 from detnewton.readers.errors import translate_read_errors
+from detnewton.readers.file_context import TEXT_TYPES
+from detnewton.readers.table_file import read_column_parts
 from detnewton.readers.tables import RowSpan, TableFile, open_table
+
+_EXPANDED_BYTES = 16 * 2**20
 
 
 class KeptColumns:
@@ -48,7 +52,7 @@ class KeptColumns:
             # No table promotes a timestamp, and a finer unit has a smaller range.
             if is_final and _get_leaf_columns(file) and not pa.types.is_timestamp(data_type):
                 schemas = [pa.schema([(name, item)]) for item in dict.fromkeys([data_type, *self._read_types(name)])]
-                with suppress(pa.ArrowInvalid, pa.ArrowTypeError):  # `read_kept_column` then names the file.
+                with suppress(pa.ArrowInvalid, pa.ArrowTypeError):  # `read_kept_parts` then names the file.
                     data_type = pa.unify_schemas(schemas, promote_options="permissive").types[0]
             fields.append(pa.field(name, data_type))
         return fields
@@ -89,9 +93,37 @@ def _has_same_values(column: pa.ChunkedArray, other: pa.ChunkedArray) -> bool:
     return bool(column.equals(other))
 
 
-def read_kept_column(file: DataFile, table: TableFile, span: RowSpan, field: pa.Field) -> pa.ChunkedArray:
-    """`field` is from `list_fields` of the first file with rows. Its type must hold the cells unchanged."""
-    (column,) = span.read_columns([field.name])
+def read_kept_parts(file: DataFile, table: TableFile, span: RowSpan, field: pa.Field) -> Iterator[pa.ChunkedArray]:
+    """Yield the column in consecutive parts. `field` is from `list_fields` of the first file with rows."""
+    text_parts = (part for _, _, column in read_column_parts(span, [field.name]) for part in _divide_dictionary(column))
+    columns = text_parts if field.type in TEXT_TYPES else span.read_columns([field.name])
+    return (_convert_kept_column(file, table, column, field) for column in columns)
+
+
+def _divide_dictionary(column: pa.ChunkedArray) -> Iterator[pa.ChunkedArray]:
+    """Yield slices of a dictionary of texts whose cells take at most about `_EXPANDED_BYTES`."""
+    import pyarrow.compute as pc
+
+    row_count = len(column)
+    if pa.types.is_dictionary(column.type) and column.type.value_type in TEXT_TYPES:
+        lengths = (pc.binary_length(chunk.dictionary.cast(pa.large_binary())) for chunk in column.chunks)
+        row_count = 1 + _EXPANDED_BYTES // max(pc.max(item).as_py() or 1 for item in lengths)
+    return (column.slice(start, row_count) for start in range(0, len(column), row_count))
+
+
+def align_parts(columns: list[Iterator[pa.ChunkedArray]]) -> Iterator[list[pa.ChunkedArray]]:
+    """Yield slices of equal length from columns that have the same rows in different parts."""
+    parts = [next(column) for column in columns]
+    while row_count := min(map(len, parts)):
+        yield [part.slice(0, row_count) for part in parts]
+        remainders = (part.slice(row_count) for part in parts)
+        parts = [part if len(part) else next(column, part) for part, column in zip(remainders, columns, strict=True)]
+    if any(map(len, parts)):
+        raise ValueError("a column has more rows than the footer states")
+
+
+def _convert_kept_column(file: DataFile, table: TableFile, column: pa.ChunkedArray, field: pa.Field) -> pa.ChunkedArray:
+    """The type of `field` must hold the cells unchanged."""
     try:
         if pa.types.is_dictionary(column.type):
             # Arrow cannot decode a dictionary of views directly.
