@@ -74,7 +74,8 @@ class Workload:
     ids: int = 16_000_000
     compute_seconds: float = 7.0
     slow_share: float = 0.1
-    """Of the workers. They take up to 1.5 times `compute_seconds`, and the others at least 0.9 times."""
+    max_slowdown: float = 1.5
+    """`slow_share` of the workers take up to this multiple of `compute_seconds`, and the others at least 0.9 times."""
     pause_seconds: float = 2.0
     """The relays stop for this long in each round, as the first sum arrives. `--scale` shortens their own pauses."""
     leader_bytes_per_second: float = 250e6
@@ -101,7 +102,7 @@ class Workload:
         leader_seconds = self.sites * self.site_relays / (self.scale * self.leader_bytes_per_second)
         relay_seconds = self.site_workers / self.site_relays / (self.scale * self.relay_bytes_per_second)
         download_seconds = vector_byte_count * max(leader_seconds, relay_seconds)
-        compute_seconds = self.compute_seconds * (1.5 if self.slow_share else 1.0)
+        compute_seconds = self.compute_seconds * (self.max_slowdown if self.slow_share else 1.0)
         compute_seconds += self.pause_seconds
         return download_seconds + compute_seconds + answer_byte_count * (leader_seconds + relay_seconds)
 
@@ -148,7 +149,9 @@ def run_site_workers(workload, security, data_directory, site, urls, counters):
             counters[workload.worker_count + site] += number in session._sent
 
         factor = (
-            generator.uniform(1.0, 1.5) if generator.random() < workload.slow_share else generator.uniform(0.9, 1.0)
+            generator.uniform(1.0, workload.max_slowdown)
+            if generator.random() < workload.slow_share
+            else generator.uniform(0.9, 1.0)
         )
         seconds = factor * workload.compute_seconds * len(result.splits) / SPLITS_PER_WORKER
         asyncio.get_running_loop().call_later(seconds, send_part)

@@ -28,7 +28,7 @@ async def start_upload_path(network, topology, bytes_per_second, dimension):
     else:
         relay_url = proxy.url if topology == "before_relay" else network.start_relay("relay", [proxy.url])[0]
         worker = network.start_scripted_worker("w", [], [relay_url])
-    await wait_until_async(lambda: len(worker.uplink.links) == 2 and proxy.count_connections() == 2)
+    await wait_until_async(lambda: len(worker.uplink.links) == 2 and proxy.count_connections() >= 2)
     replica.hub.set_assignment(build_assignment())
     await wait_until_async(lambda: replica.get_messages(Inventory))
     replica.hub.send_allocation(build_allocation("w", [0]))

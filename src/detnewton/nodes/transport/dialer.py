@@ -212,8 +212,12 @@ class Dialer:
         self._handshake_seconds[url] = min(seconds, self._handshake_seconds.get(url, seconds))
         return websocket
 
-    async def _maintain_data_connections(self, url: str, transfers: Transfers, connection_id: str) -> None:
+    async def _maintain_data_connections(self, link: Link, connection_id: str) -> None:
         """Open as many as the transfers require, and keep them. Runs until it is cancelled."""
+        url, transfers = link.url, link.channel.transfers
+        if link.leads_to_relay and link.rank == 0:  # A site's handshakes would otherwise delay its first Hessians.
+            delay_seconds = random.uniform(1, 2) + random.uniform(0, _STANDBY_SPREAD_SECONDS * self._peer_worker_count)
+            asyncio.get_running_loop().call_later(delay_seconds, transfers.require_connections, 0)
         tasks: set[asyncio.Task[None]] = set()
         backoff = Backoff()
 
@@ -223,7 +227,7 @@ class Dialer:
 
         async with asyncio.TaskGroup() as group:
             while True:
-                is_distant = self._handshake_seconds[url] > _MIN_DISTANT_HANDSHAKE_SECONDS
+                is_distant = not link.leads_to_relay and self._handshake_seconds[url] > _MIN_DISTANT_HANDSHAKE_SECONDS
                 count = min(transfers.required_connection_count, MAX_DATA_CONNECTION_COUNT if is_distant else 1)
                 while len(tasks) < count:
                     task = group.create_task(self._run_data_connection(url, transfers, connection_id, backoff))
@@ -267,7 +271,7 @@ class Dialer:
                 link.channel.receive_messages(
                     lambda messages: self._uplink.handle_messages(link, messages), lambda: MAX_DOWNSTREAM_BYTES
                 ),
-                self._maintain_data_connections(link.url, link.channel.transfers, connection_id),
+                self._maintain_data_connections(link, connection_id),
             )
             logger.info("connection to %s closed", link.url)
         except FrameError as error:

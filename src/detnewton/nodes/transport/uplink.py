@@ -101,6 +101,10 @@ class Link:
     def is_slow(self) -> bool:
         return time.monotonic() < self.slow_time + _SLOW_LINK_SECONDS
 
+    @property
+    def leads_to_relay(self) -> bool:
+        return not self.group and self.rank < FALLBACK_RANK
+
     def get_assignments(self) -> dict[str, Assignment]:
         return {slot: state.assignment for slot, state in self.slots.items()}
 
