@@ -14,8 +14,8 @@ def test_each_worker_sends_one_answer_in_a_round(tmp_path):
         scale=0.08,
         compute_seconds=0.0,
         pause_seconds=0.0,
-        leader_bytes_per_second=20e6,
-        relay_bytes_per_second=40e6,
+        leader_bytes_per_second=50e6,
+        relay_bytes_per_second=60e6,
         suspicion_factor=4.0,
     )
     assert workload.build_sums().count_bytes() > STANDING_CREDIT_BYTES

@@ -148,6 +148,19 @@ async def test_abandoned_upload_is_cancelled_at_both_ends(network, cause):
     assert not replica.get_messages(Submission)
 
 
+async def test_late_offer_is_rejected_and_counted_without_a_transfer(network):
+    replica, worker, _ = await start_upload_path(network, "direct", None, 2000)
+    tag = worker.request.tag
+    replica.hub.answers.set_round("", replace(tag, round_number=2))  # The next request has yet to reach the worker.
+
+    worker.submit(build_hessian(2000))
+
+    [rejection] = await wait_until_async(lambda: worker.rejections)
+    assert (rejection.reason, rejection.tag, rejection.part_number) == (RejectionReason.WRONG_ROUND, tag, 1)
+    assert replica.hub.refusal_counts == {RejectionReason.WRONG_ROUND: 1}
+    assert count_sent_bytes(worker) < CHUNK_BYTES and not worker.uplink.outbox.list_parts(tag)
+
+
 async def start_full_hub(network, monkeypatch, second_site, has_relay=False):
     """Return a replica whose budget is filled by the unanswered Hessian of one worker, and a second worker."""
     monkeypatch.setattr(puller, "MAX_RECEIVING_BYTES", build_hessian(1100).nbytes)

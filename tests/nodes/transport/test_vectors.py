@@ -4,7 +4,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from detnewton.formats.codec import compute_digest
+from testing.waiting import wait_until_async
 from tests.network_faults.harness import build_assignment, build_request
+from tests.network_faults.tcp_proxy import TcpProxy
 
 VECTOR_BYTES = 5_000_000
 VECTORS = [np.random.default_rng(seed).bytes(VECTOR_BYTES) for seed in range(3)]
@@ -68,3 +70,37 @@ async def test_worker_fetches_no_vector_of_a_request_that_it_refuses(network):
 
     assert worker.request.vectors == dict.fromkeys(request.vectors, b"")
     assert not worker.uplink.downloads.vectors
+
+
+async def test_relay_forwards_chunks_before_it_has_the_vector_and_its_worker_counts_as_blocked(network):
+    replica = await network.start_replica()
+    proxy = await network.enter_async_context(TcpProxy(replica.url, 100_000))
+    worker = network.start_scripted_worker("a", [], [network.start_relay("relay", [proxy.url])[0]])
+    blocked_names = []
+    replica.hub.on_transfer = blocked_names.extend
+    replica.hub.set_assignment(build_assignment())
+    vector = bytes(20 * VECTOR_BYTES)  # It takes over 2 minutes on 8 connections.
+
+    replica.hub.set_request(replace(build_request(), vectors={(digest := compute_digest(vector)): vector}))
+
+    vectors = worker.uplink.downloads.vectors
+    await wait_until_async(lambda: digest in vectors and vectors[digest].has_chunk.any() and "a" in blocked_names)
+    assert worker.request is None
+
+
+async def test_download_resumes_at_another_relay(network):
+    replica = await network.start_replica()
+    relay_urls = [network.start_relay(name, [replica.url])[0] for name in ("first", "second")]
+    proxy = await network.enter_async_context(TcpProxy(relay_urls[0], 500_000))
+    worker = network.start_scripted_worker("a", [], [proxy.url, relay_urls[1]])
+    await wait_until_async(lambda: len(worker.uplink.links) == 2)
+    channels = [link.channel for link in worker.uplink.links]
+    replica.hub.set_assignment(build_assignment())
+    replica.hub.set_request(request := build_id_request(1, [0]))
+    await wait_until_async(lambda: sum(channel.received_byte_count for channel in channels) > 0.3 * VECTOR_BYTES)
+
+    proxy.cut_connections()
+
+    await worker.wait_for_request(request)
+    assert worker.request.vectors == request.vectors
+    assert sum(channel.received_byte_count for channel in channels) < 1.2 * VECTOR_BYTES

@@ -42,6 +42,8 @@ class _RoundDeliveries:
 
 class DeliveryTracker:
     def __init__(self, intake: AnswerIntake, puller: Puller, on_status: Callable[[TransferStatus], None]) -> None:
+        self.on_rejection: Callable[[RejectionReason], None] = lambda _reason: None
+        """Called for each part of a late offer, which the retrain never sees."""
         self._intake = intake
         self._puller = puller
         self._on_status = on_status
@@ -62,6 +64,7 @@ class DeliveryTracker:
         expected = next((tag for tag in tags if tag.retrain_id == message.tag.retrain_id), None)
         reason = (expected and compare_tags(message.tag, expected)) or RejectionReason.NOT_LEADER
         for part in message.parts:
+            self.on_rejection(reason)
             connection.send_reply(part.build_rejection(message.tag, reason))
 
     def handle_proposal(self, connection: Connection, message: PullProposed) -> None:

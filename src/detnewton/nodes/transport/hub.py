@@ -140,7 +140,7 @@ class Hub:
         heartbeat: Heartbeat | None = None,
     ) -> None:
         self.refusal_counts: Counter[RejectionReason] = Counter()
-        """Refusals by the hub itself: UNAUTHORIZED, OVERSIZED, MALFORMED and DUPLICATE_WORKER."""
+        """Refusals by the hub itself: UNAUTHORIZED, OVERSIZED, MALFORMED, DUPLICATE_WORKER and late offers."""
         self.on_transfer: Callable[[list[str]], None] = lambda _workers: None
         """Called repeatedly with the workers that wait for a vector, a reference or a long message that advances."""
         self.on_transfer_status: Callable[[TransferStatus], None] = lambda _status: None
@@ -154,6 +154,7 @@ class Hub:
         self._puller.on_check = self._report_long_messages
         self.answers = AnswerIntake(self._puller, self._registry.get_site, self._dispatch_message)
         self._deliveries = DeliveryTracker(self.answers, self._puller, lambda status: self.on_transfer_status(status))
+        self._deliveries.on_rejection = lambda reason: self.refusal_counts.update([reason])
         self._download_times = DownloadTimes()
         self._control_connections: dict[str, tuple[str, Transfers]] = {}
         """By `CONNECTION_ID_HEADER`: the token and the transfers of each."""

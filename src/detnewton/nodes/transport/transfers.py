@@ -107,7 +107,7 @@ class Transfers:
         """How many data connections the transfers of this generation can use."""
         self.requirement_changes = ChangeNotifier()
         self.request_times: dict[PayloadId, float] = {}
-        """When each payload that the other end is pulling was first requested."""
+        """When each payload that the other end is pulling was first requested or pushed."""
         self._send_message = send_message
         self._transports: set[asyncio.Transport] = set()
         self._has_chunks = asyncio.Event()
@@ -158,6 +158,7 @@ class Transfers:
         if payload.id.byte_count + sum(item.byte_count for item in self._pushed_ids) > STANDING_CREDIT_BYTES:
             return PayloadOffer(payload.id)
         self._pushed_ids.add(payload.id)
+        self.request_times.setdefault(payload.id, time.monotonic())
         self._queue.add_request(payload, np.ones(payload.id.chunk_count, bool))
         self.require_connections(payload.id.byte_count)
         return PayloadOffer(payload.id, self.generation)
@@ -168,10 +169,9 @@ class Transfers:
 
     def withdraw_payload(self, payload_id: PayloadId) -> None:
         if self._offered_payloads.pop(payload_id, None) is not None:
-            if payload_id in self._pushed_ids or payload_id in self.request_times:
+            if self.request_times.pop(payload_id, None) is not None:
                 self._send_message(PayloadWithdrawn(payload_id))
             self._end_sending(payload_id)
-            self.request_times.pop(payload_id, None)
 
     def announce_delayed_chunks(self) -> None:
         if self._queue.has_unavailable_chunks():
