@@ -45,6 +45,7 @@
 - [Cells of 1, 2 and 4 bytes](narrow-cells.md)
 - [Loading a shard](loading.md)
 - [Small Parquet files are read as one](small-files.md)
+- [Scoring with the readers of training](scoring-readers.md)
 - [Loading splits](split-loading.md)
 - [A cache of splits within a memory limit](split-cache.md)
 - [Scans, backups and the memory limit](memory-accounting.md)

@@ -58,3 +58,24 @@ Large files gained nothing on new workers, which spend 5 s of system time on new
 - With a manifest, the fingerprint of a large file adds 18 requests and one for each label chunk. The benchmark has no manifest.
 - A worker that streams from S3 has room for few responses. With 1.3 GB under a limit of 400 MB, a round took 13 s, before
   and after. Its peak was 151 MB above the limit.
+
+## After the page decoder's single call
+
+A warm hour on Spark's files (1.95 GB, 2 cores) took 3.2 to 4.0 s and 5.0 to 5.4 CPU seconds from the page cache, and 4.0 to 4.7 s and 6.1 to 7.0
+from a loopback endpoint. The benchmark's endpoint had been part of the earlier difference: its Python loop served 0.7 GB/s, and it now uses `sendfile`.
+
+Receiving 1.92 GB alone, in CPU seconds: 0.65 for a raw socket that reads into the final buffer, 0.73 to 0.92 for obstore with the blocks discarded,
+and 0.85 with our copy. So a client of our own could save about 0.2 s, and only without TLS, where Python reads 16 KB for each release of the GIL. It was not built.
+
+On a busy machine, all samples of `perf` were divided by those in the kernels, whose work is constant. One run each:
+
+| Variant | All samples | The operating system's |
+|---|---|---|
+| From the page cache | 1.73 | 0.24 |
+| S3, blocks as they arrive | 2.36 | 0.65 |
+| Blocks merged to 1 MiB; to 4 MiB | 2.93; 2.45 | 1.22; 0.72 |
+| Copying without releasing the GIL | 2.34 | 0.66 |
+| 4 receiving threads instead of 128 | 2.31 | 0.61 |
+
+Our guess that thread switches dominate was wrong, and none of these was kept. Of the worker's time, `recvfrom` takes 10%, which on loopback includes
+the sender's transmission, all switches 6%, and `memmove` 4%.

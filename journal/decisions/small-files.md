@@ -47,3 +47,5 @@ request too, but tables have no listing, and stored catalogs would need a new fo
 
 Verification called zlib for every 512 bytes, under the GIL: 1.1 GB/s on reads of 4 MB. The CRC of a range is a linear function of its chunks'
 CRCs, so table lookups now combine the expected ones, and one call without the GIL verifies 2 MB: 3.6 to 4.5 GB/s, which is zlib's own speed.
+
+With the page decoder's single call for many chunks, the wide files later fell to 1.2, 3.3 and 8.7 ms. Rows in large files take about 1 ms for each 1,000.

@@ -12,15 +12,16 @@ from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.evaluation.kept_columns import KeptColumns
 from detnewton.evaluation.predictions import (
-    compute_span_margins,
     create_executor,
     find_input_files,
     open_input,
+    prefetch_files,
     read_consistent_spans,
 )
 from detnewton.evaluation.scored_rows import ScoredRows
 from detnewton.evaluation.segment_index import SegmentIndex
 from detnewton.evaluation.segment_reports import EvaluationReport, compare_all_rows, evaluate_segments
+from detnewton.evaluation.span_margins import compute_span_margins, find_flat_names
 from detnewton.formats.conventions import Convention
 from detnewton.formats.metrics import compute_metrics
 from detnewton.formats.settings import DataSettings
@@ -113,7 +114,7 @@ def _score_spans(
     files = find_input_files(input_path)
     segment_columns = KeptColumns(models[0], files, settings, list(segment_index.column_names))
     with create_executor() as executor:
-        for file in _select_files(files, settings):
+        for file in prefetch_files(_select_files(files, settings)):
             with translate_read_errors(f"file {file.path}"):
                 try:
                     table, input_columns = open_input(
@@ -126,11 +127,14 @@ def _score_spans(
                     if is_empty_file(file):
                         continue
                     raise
+                flat_names = find_flat_names(table, input_columns)
                 for span in read_consistent_spans(models, file, table, input_columns + other_columns, conventions):
                     span = select_span(span, settings.row_filter)
                     if not span.has_selected_rows:
                         continue
                     labels, weights, offsets = map(span.take_selected, roles.read_columns(span))
-                    margins = [span.take_selected(compute_span_margins(model, span, executor)) for model in models]
+                    margins = [
+                        span.take_selected(compute_span_margins(model, span, flat_names, executor)) for model in models
+                    ]
                     segments = segment_index.read_segments(span) if segment_index.column_names else np.zeros(1, int)
                     yield segments, labels, weights, np.add(margins, offsets)

@@ -6,13 +6,11 @@ import tempfile
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import replace
-from functools import cache, partial
+from functools import partial
 from pathlib import Path
 from typing import IO
 
 import msgspec
-import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
@@ -23,24 +21,19 @@ from detnewton.datasets.table_logs.roots import find_current_files
 from detnewton.errors import InputError
 from detnewton.evaluation.absent_columns import add_absent_columns
 from detnewton.evaluation.kept_columns import KeptColumns, align_parts, read_kept_parts
+from detnewton.evaluation.span_margins import compute_span_margins, find_flat_names, limit_batches
 from detnewton.files import replace_atomically
 from detnewton.formats.conventions import Convention, ConventionKind, check_conventions, describe_contradiction
 from detnewton.formats.settings import DETECTED_DIALECT, CsvDialect
 from detnewton.model import Model
 from detnewton.model.arrow_arrays import convert_to_arrow
-from detnewton.model.encoding import IdColumn, list_id_columns
-from detnewton.model.ids.fields import FieldEntries, join_entries
-from detnewton.model.ids.margins import IdScorer
+from detnewton.model.encoding import list_id_columns
 from detnewton.model.scoring import check_vector_length, compute_probabilities
-from detnewton.model.terms import NumericTerm, Term, sum_terms
-from detnewton.numerics.native import load_cached_kernels
-from detnewton.readers import cells
+from detnewton.numerics.parallel import map_in_threads
 from detnewton.readers.columns import check_categorical_elements, check_columns, check_id_columns
 from detnewton.readers.csv.header import EmptyRows
-from detnewton.readers.encoded_columns import read_category_offsets
 from detnewton.readers.errors import translate_path_errors, translate_read_errors
-from detnewton.readers.id_columns import read_id_parts
-from detnewton.readers.tables import RowSpan, TableFile, is_empty_file, open_table
+from detnewton.readers.tables import RowSpan, TableFile, is_empty_file, open_table, prefetch_schema
 
 PROBABILITY_COLUMN = "probability"
 
@@ -49,41 +42,18 @@ _WRITERS = {
     ".parquet": partial(pq.ParquetWriter, use_dictionary=False),
     ".arrow": pa.ipc.new_file,
 }
-# Fixed, so that the order of the additions does not depend on the number of threads.
-_COLUMNS_PER_TASK = 16
 _MAX_THREAD_COUNT = 4
-
-
-def _multiply_columns(span: RowSpan, terms: Sequence[Term]) -> np.ndarray:
-    def read_columns() -> Iterator[tuple[Term, np.ndarray]]:
-        stored = span.read_columns([term.name for term in terms if isinstance(term, NumericTerm)])
-        for term in terms:
-            if isinstance(term, NumericTerm):
-                column, allows_missing = next(stored), term.allows_missing
-                yield (
-                    term,
-                    cells.convert_column(column, term.name, span, allows_missing=allows_missing),
-                )
-            else:
-                yield term, read_category_offsets(span, term.column, term.encoder)
-
-    products = sum_terms(read_columns(), span.row_count)
-    if not np.isfinite(products).all():
-        for term, values in read_columns():
-            if isinstance(term, NumericTerm):
-                cells.check_finite(np.where(np.isnan(values) & term.allows_missing, 0, values), term.name, span)
-        raise InputError(f"row {span.first_row + int(np.isfinite(products).argmin()) + 1}: the margin overflows")
-    return products
-
-
-def _read_id_column(scorer: IdScorer, span: RowSpan, column: IdColumn) -> FieldEntries:
-    parts = read_id_parts(span, column, is_scored=True)
-    return join_entries([entries for part in parts for entries in scorer.hash_columns({column: part})])
+_PREFETCH_THREAD_COUNT = 8
 
 
 def find_input_files(input_path: str) -> list[DataFile]:
     with translate_path_errors():
         return find_current_files(input_path)
+
+
+def prefetch_files(files: Sequence[DataFile]) -> Iterator[DataFile]:
+    """Yield equivalent files. The first requests for the next remote ones overlap the scoring of this one."""
+    return map_in_threads(prefetch_schema, files, 1 if all(file.is_local for file in files) else _PREFETCH_THREAD_COUNT)
 
 
 def open_input(
@@ -126,7 +96,7 @@ def read_consistent_spans(
     Raise `DataUnavailableError` at the end if `file` was replaced, because each span opens it again.
     """
     for span in table.read_spans(list(dict.fromkeys(names))):
-        yield replace(span, read_batches=partial(_read_batches, span))
+        yield limit_batches(span)
         conventions |= span.get_context().conventions
         check_conventions(conventions)
         for name in (name for model in models for name in model.scorer.decimal_comma_columns):
@@ -136,32 +106,8 @@ def read_consistent_spans(
     msgspec.structs.replace(file, change_time_ns=0).check_unchanged()
 
 
-@cache
-def _has_kernels() -> bool:
-    """Scoring never compiles them, because that takes longer than most inputs."""
-    return load_cached_kernels("dense")
-
-
-def _read_batches(span: RowSpan, name: str) -> Iterator[pa.Array] | None:
-    """A kernel reads the sizes of a column's chunks from the footer. Without it, the column is read whole."""
-    return span.read_batches(name) if span.pages and _has_kernels() else None
-
-
 def create_executor() -> Executor:
     return ThreadPoolExecutor(min(_MAX_THREAD_COUNT, count_cores()))
-
-
-def compute_span_margins(model: Model, span: RowSpan, executor: Executor) -> np.ndarray:
-    terms = model.scorer.terms
-    tasks = [terms[start : start + _COLUMNS_PER_TASK] for start in range(0, len(terms), _COLUMNS_PER_TASK)]
-    margins = sum(executor.map(partial(_multiply_columns, span), tasks), np.full(span.row_count, model.intercept))
-    if scorer := model.id_scorer:
-        margins += scorer.compute_margins(list(executor.map(partial(_read_id_column, scorer, span), scorer.columns)))
-    return margins
-
-
-def _score_span(model: Model, span: RowSpan, executor: Executor) -> pa.Array:
-    return convert_to_arrow(compute_probabilities(compute_span_margins(model, span, executor)))
 
 
 def _score_files(
@@ -173,7 +119,7 @@ def _score_files(
     conventions: set[Convention] = set()
     can_score_empty_row = all(term.allows_missing for term in model.scorer.numeric_terms)
     empty_rows = EmptyRows.KEEP if can_score_empty_row else EmptyRows.OMIT_TRAILING
-    for file in files:
+    for file_index, file in enumerate(prefetch_files(files)):
         with translate_read_errors(f"file {file.path}"):
             try:
                 table, input_columns = open_input([model], file, dialect, empty_rows=empty_rows, input_files=files)
@@ -182,15 +128,17 @@ def _score_files(
                 file_schema = pa.schema([*fields, (PROBABILITY_COLUMN, pa.float64())])
             except InputError:
                 # Without any schema for the output, the last file's error is raised.
-                if (file_schema is not None or file is not files[-1]) and is_empty_file(file):
+                if (file_schema is not None or file_index < len(files) - 1) and is_empty_file(file):
                     continue
                 raise
+            flat_names = find_flat_names(table, input_columns)
             for span in read_consistent_spans([model], file, table, input_columns + keep_columns, conventions):
                 if schema is None:
                     schema = file_schema
                     yield pa.Table.from_batches([], schema)
                 kept = [read_kept_parts(file, table, span, schema.field(name)) for name in keep_columns]
-                for columns in align_parts([*kept, iter([_score_span(model, span, executor)])]):
+                probabilities = compute_probabilities(compute_span_margins(model, span, flat_names, executor))
+                for columns in align_parts([*kept, iter([convert_to_arrow(probabilities)])]):
                     yield pa.Table.from_arrays(columns, schema=schema)
     if schema is None:
         yield pa.Table.from_batches([], file_schema)

@@ -59,7 +59,7 @@ from detnewton.readers.stores.direct_io import bypass_page_cache
 from detnewton.readers.stores.downloads import READ_AHEAD_BYTES
 from detnewton.readers.stores.hadoop_checksums import rule_out_checksums
 from detnewton.readers.table_file import MAX_SPAN_BYTES, SPAN_BYTES
-from detnewton.readers.tables import TableFile, is_empty_file, open_stored_table, open_table, prefetch_footer
+from detnewton.readers.tables import TableFile, is_empty_file, open_stored_table, open_table, prefetch_schema
 from detnewton.row_filter.tree import list_filter_columns
 
 PARSER_SHARE = 0.25
@@ -501,7 +501,7 @@ class SplitReader:
             report_share(share_per_byte * byte_count)
 
         def fetch_schema(file: DataFile) -> DataFile:
-            file = _fetch_schema(file)
+            file = prefetch_schema(file)
             if byte_count := len(file.head) + len(file.tail):
                 report_bytes(byte_count)
             return file
@@ -686,13 +686,6 @@ class SplitReader:
 
 def _compute_holdout_seed(entry_path: str) -> int:
     return xxhash.xxh3_64_intdigest(entry_path.encode())
-
-
-def _fetch_schema(file: DataFile) -> DataFile:
-    """Return an equivalent file whose schema can be read without a request."""
-    with translate_read_errors(f"file {file.path}"):
-        has_footer = file.is_splittable and not file.is_local
-        return prefetch_footer(file) if has_footer else file.buffer_ends()
 
 
 def _select_corrections(schema: Schema, corrections: tuple[Correction, ...]) -> tuple[Correction, ...]:

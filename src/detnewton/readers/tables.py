@@ -29,6 +29,7 @@ from detnewton.readers.concatenation import check_single_file, check_single_parq
 from detnewton.readers.csv.header import EmptyRows
 from detnewton.readers.csv.table import open_csv, read_text_format, restore_text_table
 from detnewton.readers.deleted_rows import omit_deleted_rows
+from detnewton.readers.errors import translate_read_errors
 from detnewton.readers.file_context import TEXT_TYPES, FileContext, TextFormat
 from detnewton.readers.names import FileFormat
 from detnewton.readers.parquet.byte_ranges import plan_inputs, read_tail
@@ -215,7 +216,7 @@ def open_stored_table(
             "it may hold rows, but its suffix is not .parquet, .arrow, .feather, .csv, .tsv or .txt: "
             "convert or rename it, with a leading '.' if it is not data"
         )
-    file = file if file.is_splittable and file.tail else attach_checksums(file)  # See `prefetch_footer`.
+    file = file if file.is_splittable and file.tail else attach_checksums(file)  # See `prefetch_schema`.
     if file.format is FileFormat.PARQUET:
         deleted_rows = file.metadata.deleted_rows if file.metadata else b""
         return omit_deleted_rows(_open_parquet(file), deleted_rows) if deleted_rows else _open_parquet(file)
@@ -229,10 +230,13 @@ def open_stored_table(
     return table if file.is_local else replace(table, read_spans=read_spans)
 
 
-def prefetch_footer(file: DataFile) -> DataFile:
-    """Return an equivalent Parquet file, with its checksums, that can be opened without a request."""
-    file = attach_checksums(file)
-    return msgspec.structs.replace(file, tail=read_tail(file))
+def prefetch_schema(file: DataFile) -> DataFile:
+    """Return an equivalent file whose schema can be read without a request. A Parquet file then has its checksums."""
+    with translate_read_errors(f"file {file.path}"):
+        if file.is_local or not file.is_splittable:
+            return file.buffer_ends()
+        file = attach_checksums(file)
+        return msgspec.structs.replace(file, tail=read_tail(file))
 
 
 def count_rows(file: DataFile, dialect: CsvDialect) -> int:
