@@ -190,7 +190,7 @@ def test_file_that_is_replaced_while_it_is_scored_is_an_error(tmp_path, monkeypa
             correction.rename(path)
         return margins
 
-    monkeypatch.setattr("detnewton.evaluation.predictions.sum_terms", replace_and_sum)
+    monkeypatch.setattr("detnewton.evaluation.span_margins.sum_terms", replace_and_sum)
     with pytest.raises(DataUnavailableError, match="changed while it was being read"):
         if command == "predict":
             score_file(SINGLE_FEATURE_MODEL, str(path), None)
@@ -219,7 +219,7 @@ def test_hard_link_to_a_file_that_is_being_scored_is_no_change(tmp_path, monkeyp
             os.link(path, tmp_path / "backup")
         return sum_terms(*arguments)
 
-    monkeypatch.setattr("detnewton.evaluation.predictions.sum_terms", link_and_sum)
+    monkeypatch.setattr("detnewton.evaluation.span_margins.sum_terms", link_and_sum)
     assert score_file(SINGLE_FEATURE_MODEL, str(path), None) == 1
 
 
