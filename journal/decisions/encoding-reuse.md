@@ -32,8 +32,22 @@ A retrain has three sources of its encoding, and only moves forward: the previou
   the origin does not depend on the files' division.
 - A worker sums the profiles of a part. The leader therefore adds a speculative task's profile only when the round closes without the primary's.
 
+## Result
+
+One worker on 2 cores, Spark's 2.5M x 400 with nulls in 40 columns, with the loader of release 0.5.1 on both sides. The machine was overloaded, so the CPU
+time is the better figure. One cluster of each ran, with three warm hours. A separate run of the new code had a gap of 2.6e-11.
+
+| Hour | CPU seconds before | After | GB read before | After |
+|---|---|---|---|---|
+| Warm: no profile | 28.5, 27.4, 27.6 | 15.2, 15.8, 14.4 | 4.3 to 4.7 | 2.5 to 2.6 |
+| Cold: a partial profile | 47.9, and 34.4 in a quieter run | 19.4 | 4.6 | 2.7 |
+
+The partial profile alone took 1.26 CPU seconds with the new page decoder, and 0.94 once it took integers from that decoder and sorted without a filter pass.
+Summing a part's profiles was not timed. By calculation it sends the leader 41 MB from 864 workers.
+
 ## What it does not cover
 
+- A profile of files with hashes verifies every hash block that it touches, so it still reads most of their bytes. That was 4.7 s of a cold hour on 8 machines.
 - A model with rare categories is profiled first, as before, because one of them usually reaches 5 rows, and a reload would then cost more than the
   profile. So is one with `bucket`, whose edges need a sample. Both profiles are partial.
 - A vanished category or null, or a distant origin, is noticed when round 1 is about to close, so that hour loads twice.
