@@ -38,6 +38,7 @@ from detnewton.id_optimizer.sums import IdSums
 from detnewton.id_optimizer.task import IdTask
 from detnewton.nodes.relay.process import run_relay
 from detnewton.nodes.transport.dialer import Dialer, HandshakeRequest
+from detnewton.nodes.transport.heap import HeapRetention
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
 from detnewton.nodes.worker.inventory import Storage
 from detnewton.nodes.worker.service import WorkerService
@@ -290,7 +291,7 @@ def pad_requests(workload):
         yield
 
 
-async def measure_rounds(directory, workload):
+async def measure_rounds(directory, workload, heap=None):
     """Print and return a `RoundMeasurement` for each round. The last is of an unfinished round after a timeout."""
     raise_descriptor_limit()
     snapshot_directory = directory / "data" / "hour-0"
@@ -323,6 +324,7 @@ async def measure_rounds(directory, workload):
 
     async with Network(directory) as network:
         leader = await network.start_replica(InMemoryLeader)
+        leader.hub.on_id_rounds = heap.set_needed if heap else lambda _is_running: None
         leader.timing = TimingSettings(suspicion_factor=workload.suspicion_factor)
         deployment = Deployment(network, leader, workload, snapshot_directory.parent)
         await wait_until_async(
@@ -359,7 +361,11 @@ def main():
     for field in fields(Workload):
         parser.add_argument(f"--{field.name.replace('_', '-')}", type=field.type, default=field.default)
     with tempfile.TemporaryDirectory() as directory:
-        run_with_log("leader", uvloop.run, measure_rounds(Path(directory), Workload(**vars(parser.parse_args()))))
+        run_with_log(
+            "leader",
+            uvloop.run,
+            measure_rounds(Path(directory), Workload(**vars(parser.parse_args())), HeapRetention()),
+        )
 
 
 if __name__ == "__main__":

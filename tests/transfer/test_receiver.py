@@ -142,6 +142,15 @@ def test_transfer_is_slow_only_beside_the_others_of_its_site(rates, sites, expec
     assert not any(pull.peer.reset_count for pull in pulls)
 
 
+@pytest.mark.parametrize(("grace_seconds", "is_slow"), [(1, True), (7, False)])
+def test_transfer_that_will_end_sooner_than_a_repetition_is_not_slow(grace_seconds, is_slow):
+    simulation = Simulation(10**9)
+    pull, _ = simulation.add_pull(2**22, 2**17), simulation.add_pull(2**22, 2**24)  # It takes 32 s.
+    pull.grace_seconds = grace_seconds
+    simulation.advance_clock(5)
+    assert pull.is_slow == is_slow
+
+
 def test_payload_of_a_closed_peer_is_stalled_and_resumes_with_another_peer():
     simulation = Simulation(10**6)
     pull = simulation.add_pull(10**6, 100)

@@ -1,7 +1,6 @@
 """A payload: immutable bytes with a digest, which are transferred in chunks of a fixed size."""
 
 import hashlib
-import mmap
 from collections.abc import Callable
 from typing import Annotated, Self
 
@@ -9,14 +8,10 @@ import msgspec
 import numpy as np
 import xxhash
 
-from detnewton.numerics.tile_memory import create_mapping
-
 CHUNK_BYTES = 256 << 10
-_MIN_MAPPED_BYTES = 4 << 20
-"""A longer payload is received into a mapping, which takes memory only as the chunks arrive, and in huge pages."""
 _SHA256_DIGEST_LENGTH = 64
 
-Buffer = bytes | bytearray | mmap.mmap
+Buffer = bytes | memoryview
 
 
 class PayloadId(msgspec.Struct, frozen=True, array_like=True):
@@ -66,7 +61,7 @@ class Payload:
         if self.has_chunk[index]:
             return False
         if not len(self.data):
-            self.data = create_mapping(byte_count) if byte_count >= _MIN_MAPPED_BYTES else bytearray(byte_count)
+            self.data = np.empty(byte_count, np.uint8).data  # It takes memory only as the chunks arrive, in huge pages.
         assert not isinstance(self.data, bytes)
         self.data[start : start + len(chunk)] = chunk
         self.has_chunk[index] = True

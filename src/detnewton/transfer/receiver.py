@@ -18,7 +18,7 @@ from dataclasses import dataclass, field
 from statistics import median_low
 from typing import NamedTuple, Protocol
 
-from detnewton.transfer.payloads import Payload
+from detnewton.transfer.payloads import CHUNK_BYTES, Payload
 
 STALL_SECONDS = 1.0
 """Without a byte. The time that a transfer has already taken is added, because giving it up would waste that."""
@@ -77,7 +77,7 @@ class Pull:
     """None for a payload that needs no budget."""
     sender: str = ""
     grace_seconds: float = 0.0
-    """Added to its timeouts."""
+    """Added to its timeouts. It is not slow if it will end within `SLOW_FACTOR` times this."""
     state: PullState = PullState.WAITING
     has_credit: bool = False
     """Its size is reserved in the budget and, unless it is complete, its chunks are requested."""
@@ -238,7 +238,9 @@ class PayloadReceiver:
             for pull in pulls:
                 if rate := pull.compute_rate(RATE_WINDOW_SECONDS):  # Without any byte, the timeout decides.
                     other_rates = [other_rate for sender, other_rate in rates if sender != pull.sender]
-                    pull.is_slow = SLOW_FACTOR * self.suspicion_factor * rate < median_low(other_rates or [0.0])
+                    is_behind = SLOW_FACTOR * self.suspicion_factor * rate < median_low(other_rates or [0.0])
+                    remaining_seconds = pull.payload.missing_count * CHUNK_BYTES / rate
+                    pull.is_slow = is_behind and remaining_seconds > SLOW_FACTOR * pull.grace_seconds
                 if pull.is_slow:
                     pull.state = PullState.STALLED
                     slow_pulls.append(pull)

@@ -27,7 +27,8 @@ def test_relay_failure_in_a_pooled_retrain_loses_no_shard(start_cluster, tmp_pat
     cluster.kill_node("shard-1")
     faults = {"delay_probability": 1, "duplicate_probability": 1, "delay_seconds": 0.5, "record_path": record_path}
     with run_process(wrap_command(command, **faults)) as slow_worker:
-        wait_until(lambda: count_accepted_connections(cluster.get_process("relay-1")) == 2)
+        # Each of its two workers has a control connection and a data connection.
+        wait_until(lambda: count_accepted_connections(cluster.get_process("relay-1")) == 4)
         retrain_id = cluster.client.submit_retrain("hour-0", l2=1e-3, curvature="pooled", minimum_coverage=1.0)
         wait_until(record_path.exists)
         getattr(cluster, fault)("relay-1")

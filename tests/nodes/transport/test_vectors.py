@@ -1,5 +1,8 @@
 """Long vectors reach each node once, by digest."""
 
+import gc
+import weakref
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -85,7 +88,7 @@ async def test_relay_forwards_chunks_before_it_has_the_vector_and_its_worker_cou
 
     vectors = worker.uplink.downloads.vectors
     await wait_until_async(lambda: digest in vectors and vectors[digest].has_chunk.any() and "a" in blocked_names)
-    assert worker.request is None
+    assert worker.request is None and replica.hub.is_sending_vectors("") and not replica.hub.is_sending_vectors("other")
 
 
 async def test_download_resumes_at_another_relay(network):
@@ -104,3 +107,17 @@ async def test_download_resumes_at_another_relay(network):
     await worker.wait_for_request(request)
     assert worker.request.vectors == request.vectors
     assert sum(channel.received_byte_count for channel in channels) < 1.2 * VECTOR_BYTES
+
+
+async def test_replaced_vector_is_freed_without_a_garbage_collection(network):
+    replica = await network.start_replica()
+    worker = network.start_scripted_worker("a", [replica.url])
+    replica.hub.set_assignment(build_assignment())
+    gc.disable()
+    network.callback(gc.enable)
+    await deliver_request(replica, [worker], build_id_request(1, [0]))
+    payload = weakref.ref(*worker.uplink.downloads.vectors.values())
+
+    await deliver_request(replica, [worker], build_id_request(2, [1]))
+
+    await wait_until_async(lambda: payload() is None and not replica.hub.is_sending_vectors(""))

@@ -13,6 +13,7 @@ from detnewton.nodes.relay.leader_probe import monitor_leader_link
 from detnewton.nodes.relay.service import UNAVAILABLE_MESSAGE, Relay
 from detnewton.nodes.transport.dialer import Dialer
 from detnewton.nodes.transport.frames import LAST_RESORT_PARAMETER
+from detnewton.nodes.transport.heap import HeapRetention
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
 from detnewton.security.credentials import load_relay_credentials
 from detnewton.security.http import create_peer_session, create_runner
@@ -24,14 +25,18 @@ _LISTEN_BACKLOG = 4096
 def run_relay(config: RelayConfig, security: SecurityConfig, *, replica_urls: Sequence[str]) -> None:
     """Serve the workers of one site until SIGINT or SIGTERM."""
     raise_descriptor_limit()
-    run_until_signal(serve_relay(config, security, replica_urls))
+    run_until_signal(serve_relay(config, security, replica_urls, HeapRetention()))
 
 
-async def serve_relay(config: RelayConfig, security: SecurityConfig, replica_urls: Sequence[str]) -> None:
+async def serve_relay(
+    config: RelayConfig, security: SecurityConfig, replica_urls: Sequence[str], heap: HeapRetention | None = None
+) -> None:
     credentials = load_relay_credentials(security, config.name)
     listen_host = config.listen_host or config.host
     context = create_server_context(credentials.tls, listen_host)
     relay = Relay(credentials.verifier, len(replica_urls))
+    if heap is not None:
+        relay.hub.on_id_rounds = heap.set_needed
     runner = create_runner(_build_application(relay), shutdown_seconds=1.0)
     async with create_peer_session(credentials, replica_urls) as session:
         await runner.setup()

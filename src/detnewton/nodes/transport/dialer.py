@@ -44,8 +44,6 @@ _STANDBY_DELAY_SECONDS = 0.5
 _STANDBY_SPREAD_SECONDS = 0.04
 """For each worker at the same hub. A handshake costs a hub about a tenth of this in CPU time."""
 _STABLE_CONNECTION_SECONDS = 2.0
-_MIN_DISTANT_HANDSHAKE_SECONDS = 0.03
-"""A handshake takes three round trips. Beyond about 10 ms for each, one connection's window limits a transfer."""
 _WARNING_DELAY_SECONDS = 5.0
 _REFUSAL_CAUSES = {
     401: "the credential was refused",
@@ -79,8 +77,6 @@ class Dialer:
         self._start_time = self._last_link_time = time.monotonic()
         self._failure_start_times: dict[str, float] = {}
         self._logged_refusals: dict[str, str | None] = {}
-        self._handshake_seconds: dict[str, float] = {}
-        """By URL: the shortest so far."""
 
     async def connect_replicas(self, urls: Sequence[str]) -> None:
         """Keep two connections to every replica until cancelled, so that no failover or stall needs a handshake."""
@@ -203,17 +199,17 @@ class Dialer:
     async def _open_websocket(
         self, url: str, query: dict[str, str], max_frame_bytes: int
     ) -> aiohttp.ClientWebSocketResponse:
-        start_time = time.monotonic()
         async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
-            websocket = await self._session.ws_connect(
+            return await self._session.ws_connect(
                 url.rstrip("/") + CONNECT_PATH, params=query, autoping=False, max_msg_size=max_frame_bytes
             )
-        seconds = time.monotonic() - start_time
-        self._handshake_seconds[url] = min(seconds, self._handshake_seconds.get(url, seconds))
-        return websocket
 
     async def _maintain_data_connections(self, link: Link, connection_id: str) -> None:
-        """Open as many as the transfers require, and keep them. Runs until it is cancelled."""
+        """Open as many as the transfers require, and keep them. Runs until it is cancelled.
+
+        Between sites, one connection's window limits a transfer. The leader's own site needs as many connections,
+        because a busy leader serves each connection in turn.
+        """
         url, transfers = link.url, link.channel.transfers
         if link.leads_to_relay and link.rank == 0:  # A site's handshakes would otherwise delay its first Hessians.
             delay_seconds = random.uniform(1, 2) + random.uniform(0, _STANDBY_SPREAD_SECONDS * self._peer_worker_count)
@@ -227,8 +223,9 @@ class Dialer:
 
         async with asyncio.TaskGroup() as group:
             while True:
-                is_distant = not link.leads_to_relay and self._handshake_seconds[url] > _MIN_DISTANT_HANDSHAKE_SECONDS
-                count = min(transfers.required_connection_count, MAX_DATA_CONNECTION_COUNT if is_distant else 1)
+                count = min(
+                    transfers.required_connection_count, 1 if link.leads_to_relay else MAX_DATA_CONNECTION_COUNT
+                )
                 while len(tasks) < count:
                     task = group.create_task(self._run_data_connection(url, transfers, connection_id, backoff))
                     tasks.add(task)

@@ -124,6 +124,7 @@ class _Slot:
     assignment: bytes | None = None
     allocations: dict[str, bytes] = field(default_factory=dict)
     request: bytes | None = None
+    has_id_task: bool = False
     vectors: dict[str, bytes] = field(default_factory=dict)
     """By digest: those of the request. A relay's uplink holds them instead."""
 
@@ -145,6 +146,8 @@ class Hub:
         """Called repeatedly with the workers that wait for a vector, a reference or a long message that advances."""
         self.on_transfer_status: Callable[[TransferStatus], None] = lambda _status: None
         """Called repeatedly while parts are in transit to this replica, and once more afterwards."""
+        self.on_id_rounds: Callable[[bool], None] = lambda _is_running: None
+        """Called at each request and each end of an assignment, with whether any slot runs an id model's rounds."""
         self._verifier = verifier
         self._listener = listener
         self._upstream = upstream
@@ -233,6 +236,7 @@ class Hub:
             data = self._encode_remaining_slots()
         if data != previous.assignment:  # A relay repeats its assignment after a change of path.
             self.answers.set_round(slot, None)
+            self._report_id_rounds()
         for connection in self._registry.get_subscribers():
             connection.channel.discard((RoundRequest, slot))
             for worker in connection.authorized_workers:
@@ -275,13 +279,20 @@ class Hub:
             return
         if self._upstream is None:
             request = self._store_payloads(state, request, reference_blob)
-        state.request = encode_value(request)
+        state.request, state.has_id_task = encode_value(request), bool(request.id_task)
+        self._report_id_rounds()
         if request.id_task:
             self._id_sum_limit = MAX_ID_SUM_BYTES
         self._largest_dimension = max(self._largest_dimension, request.dimension)
         for connection in self._registry.get_subscribers():
             connection.channel.cancel_long_message((RoundRequest, slot))
             self._send_requests(connection, [slot])
+
+    def is_sending_vectors(self, slot: str) -> bool:
+        """Return whether a client is pulling a vector of the slot's request."""
+        vectors = self._slots[slot].vectors if slot in self._slots else {}
+        transfers = (connection.channel.transfers for connection in self._registry.connections)
+        return any(payload_id.digest in vectors for item in transfers for payload_id in item.request_times)
 
     def set_reference(self, digest: str, blob: bytes) -> None:
         """Offer a blob to the clients, and to those that connect while there is no assignment."""
@@ -336,6 +347,9 @@ class Hub:
                 self._send_requests(connection, self._slots)
         for connection in self._registry.get_connections(message.worker):
             connection.send_path_message(message)
+
+    def _report_id_rounds(self) -> None:
+        self.on_id_rounds(any(state.has_id_task for state in self._slots.values()))
 
     def _broadcast_message(self, data: bytes, key: Hashable) -> None:
         for connection in self._registry.get_subscribers():

@@ -68,12 +68,15 @@ class Puller:
     def move_pull(self, pull: Pull, peer: Peer) -> None:
         self.receiver.move_pull(pull, peer, self.read_clock())
 
-    def remove_pull(self, pull: Pull) -> None:
+    def remove_pull(self, pull: ObservedPull) -> None:
+        # The callbacks refer to the pull, and that cycle would keep its payload until a full garbage collection.
+        pull.on_verified = pull.on_failure = pull.on_stall = lambda: None
         self.receiver.remove_pull(pull, self.read_clock())
 
     def fail_pull(self, pull: ObservedPull) -> None:
+        on_failure = pull.on_failure
         self.remove_pull(pull)
-        pull.on_failure()
+        on_failure()
 
     def complete_if_received(self, pull: ObservedPull) -> None:
         if pull.has_credit and pull.state is not PullState.COMPLETE and not pull.payload.missing_count:

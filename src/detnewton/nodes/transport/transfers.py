@@ -243,7 +243,7 @@ class Transfers:
             self.received_byte_count += len(frame.data)
             try:
                 self._store_chunk(decode_value(frame.data, PayloadChunk))
-            except (msgspec.DecodeError, ValueError, OSError) as error:
+            except (msgspec.DecodeError, ValueError, MemoryError) as error:
                 logger.warning("closing a data connection: cannot store a chunk: %.200s", error)
                 return
 

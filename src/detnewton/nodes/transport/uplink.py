@@ -64,8 +64,8 @@ down within this time, whereas a cluster that was rebuilt with lower epochs must
 FALLBACK_RANK = 2
 """Of a worker's direct links, if its site has relays."""
 _PROBE_INTERVAL_SECONDS = 1.0
-_SLOW_LINK_SECONDS = 300.0
-"""For which a link counts as slow after a slow or stalled transfer."""
+_SLOW_LINK_SECONDS = 60.0
+"""For which a link counts as slow after a slow or stalled transfer. The other relay has twice the load meanwhile."""
 
 
 @dataclass(eq=False)
