@@ -118,10 +118,15 @@ def instrument_workers(directory, host):
             print_worker_event("read")
         return read_chunks(*arguments)
 
+    printed_parts = set()
+
     def record_answer(submission):
         is_delayed = host in list_victims(plan, snapshot, "delayed") and generator.random() < DELAY_PROBABILITY
         delays = [DELAY_SECONDS * is_delayed]
-        print_worker_event("answer", round=submission.tag.round_number, delay_seconds=delays[0], **measure_usage())
+        if (key := (submission.tag, *submission.list_part_keys())) not in printed_parts:  # Not a repeated offer.
+            printed_parts.add(key)
+            fields = {"round": submission.tag.round_number, "sum_bytes": submission.count_sum_bytes()}
+            print_worker_event("answer", delay_seconds=delays[0], **fields, **measure_usage())
         return delays
 
     WorkerService.handle_assignment, WorkerService.handle_allocation = record_assignment, record_allocation

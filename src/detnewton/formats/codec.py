@@ -1,7 +1,6 @@
 """MessagePack encoding of messages and records, with NumPy arrays as extension values."""
 
 import hashlib
-import mmap
 from collections.abc import Iterable
 from functools import cache
 from itertools import islice
@@ -62,7 +61,7 @@ def encode_array(items: Iterable[object]) -> bytes:
     return b"".join([encode_array_header(length), *chunks])
 
 
-def decode_value(data: bytes | bytearray | mmap.mmap, expected_type: type[T]) -> T:
+def decode_value(data: bytes | bytearray | memoryview, expected_type: type[T]) -> T:
     """Decode and validate `data`; raise `msgspec.DecodeError` if it is malformed. Arrays are read-only."""
     decoded: T = _get_decoder(expected_type).decode(data)  # type: ignore[arg-type]
     return decoded

@@ -15,6 +15,7 @@ from detnewton.nodes.coordinator.replica import Replica
 from detnewton.nodes.coordinator.replica_set import (
     follow_replica_set,
 )
+from detnewton.nodes.transport.heap import HeapRetention
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
 from detnewton.observability.logs import LogFormat, configure_logging
 from detnewton.observability.metrics import CoordinatorMetrics
@@ -41,12 +42,15 @@ def run_coordinator(
     """
     configure_logging(name, config.logging.level, LogFormat(config.logging.format))
     raise_descriptor_limit()
-    run_until_signal(_run_replica(config, name, force_recovery, config_path))
+    run_until_signal(_run_replica(config, name, force_recovery, config_path, HeapRetention()))
     logger.info("stopped")
 
 
-async def _run_replica(config: DeploymentConfig, name: str, force_recovery: bool, config_path: Path | None) -> None:
+async def _run_replica(
+    config: DeploymentConfig, name: str, force_recovery: bool, config_path: Path | None, heap: HeapRetention
+) -> None:
     async with open_replica(config, name, config_path) as replica:
+        replica.leader.hub.on_id_rounds = heap.set_needed
         if force_recovery:
             replica.consensus.force_recovery()
         # With several replicas, consensus does the same before its member votes.

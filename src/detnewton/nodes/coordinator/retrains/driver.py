@@ -52,6 +52,9 @@ _PROGRESS_SECONDS = 0.1
 _PROGRESS_COST_FACTOR = 20
 _COMMIT_SECONDS = 2.0
 """Between a round and the next request, which it would delay, no progress is built for this long."""
+_PULL_START_SECONDS = 0.3
+"""Time for a request to reach the farthest site, and for its pulls to arrive."""
+_MAX_DOWNLOAD_SECONDS = 15.0
 _ALLOCATIONS_PER_YIELD = 200
 _MEASURING_THREAD_COUNT = 8
 
@@ -148,6 +151,14 @@ class MachineDriver:
         async with self._machine_lock:
             await asyncio.wrap_future(_EXECUTOR.submit(lambda: None))  # A call outlasts the cancellation of its caller.
             return await run_in_daemon_thread(self.machine.build_commit, 1)
+
+    async def wait_for_downloads(self) -> None:
+        """Return when the clients have pulled the vectors of a request that is being broadcast, or after a timeout."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_MAX_DOWNLOAD_SECONDS):
+                await asyncio.sleep(_PULL_START_SECONDS)
+                while self._hub.is_sending_vectors(self._planner.slot):
+                    await asyncio.sleep(TIMER_SECONDS)
 
     async def check_listings(self) -> bool:
         """Return whether the workers' disks still have the closed round's files. If not, the round is discarded."""

@@ -57,6 +57,8 @@ logger = logging.getLogger(__name__)
 ACTIVITY_INTERVAL_SECONDS = 0.25
 MAX_PLANS_PER_SECOND = 32
 """How often all runners together ask whether to yield. Each plan takes time in proportion to the whole queue."""
+MIN_DEFERRED_VECTOR_BYTES = 32 << 20
+"""A round with longer vectors is saved only once the next request's vectors have left, for which the workers wait."""
 RENEWAL_YIELD_SECONDS = 1.0
 """The model's next retrain waits at most this long after a publication for the renewal of the reference."""
 
@@ -361,6 +363,10 @@ class RetrainRunner:
         is_confirmed, needs_check = self.is_renewing, False
         if not self.is_renewing:
             self._start_reseal(decision, draft, files)
+        is_opened = draft.record.outcome is None and sum(map(len, draft.vectors.values())) >= MIN_DEFERRED_VECTOR_BYTES
+        if is_opened:
+            await self._driver.call_machine(RetrainMachine.confirm_commit)
+            await wait_for_first(self._driver.wait_for_downloads(), self._wait_for_end())
         while True:
             async with self._term.lock_writes(self.retrain.target):
                 version = await self._term.log.get_next_version()
@@ -372,7 +378,7 @@ class RetrainRunner:
                     revision = self._listed_revision = self._term.state.retrains[self.retrain.id].request_revision
                     await self._driver.call_machine(partial(RetrainMachine.record_request, request_revision=revision))
                 if is_saved := is_confirmed or draft.record.outcome is None:
-                    await self._save_commit(draft.set_version(version), seconds)
+                    await self._save_commit(draft.set_version(version), seconds, is_opened)
             if needs_check:
                 needs_check = False
                 files.require_reseal()
@@ -400,17 +406,17 @@ class RetrainRunner:
         else:
             files.check_marker()
 
-    async def _save_commit(self, draft: CommitDraft, combine_seconds: float) -> None:
-        """The next request goes out first, so that the workers compute while the version is saved.
+    async def _save_commit(self, draft: CommitDraft, combine_seconds: float, is_opened: bool) -> None:
+        """The next request goes out first, unless it `is_opened`, so that the workers compute during the save.
 
         That is safe: only workers see the unsaved model, the next round cannot commit before this one, and if this one
         is not saved, the term or the retrain ends and the answers are rejected by their tag. A renewal instead waits,
         because its Hessians would compete with the publication. See journal/decisions/leader-loop.md.
         """
         is_overlapped = draft.record.outcome is None and not self.is_renewing
-        if is_overlapped:
+        if is_overlapped and not is_opened:
             await self._driver.call_machine(RetrainMachine.confirm_commit)
-        elif not self.is_renewing:
+        elif not (is_overlapped or self.is_renewing):
             await self._driver.refresh_progress()
         commit = await run_in_daemon_thread(draft.encode_record, self._term.config.history.max_vector_bytes > 0)
         assert self._seal is not None
