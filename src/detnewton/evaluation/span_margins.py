@@ -99,5 +99,5 @@ def _read_terms(span: RowSpan, terms: Sequence[Term]) -> Iterator[tuple[Term, np
 
 
 def _read_id_column(scorer: IdScorer, span: RowSpan, column: IdColumn) -> FieldEntries:
-    parts = read_id_parts(span, column, is_scored=True)
+    parts = read_id_parts(span, column, is_scored=True, scorer=scorer)
     return join_entries([entries for part in parts for entries in scorer.hash_columns({column: part})])
