@@ -230,10 +230,11 @@ def test_corrupt_footer_never_merges_other_rows_than_arrow_reads_from_that_file(
     assert min(outcomes["merged"], outcomes["separate"]) > 100
 
 
-def test_each_read_of_a_small_file_is_progress_before_its_chunk_exists(tmp_path):
-    files, shares = write_files(tmp_path, [generate_table(seed) for seed in range(20)]), []
-    next(SplitReader(create_source(files), DataSettings(), FEATURES).read_chunks(10**9, shares.append))
-    assert len(shares) == 20 and min(shares) > 0 and sum(shares) < 1
+def test_each_request_for_a_small_file_is_progress_before_its_chunk_exists(bucket):
+    bucket.put_objects({f"{index}.parquet": encode_table(generate_table(index)) for index in range(20)})
+    reader, shares = SplitReader(create_source(find_files(bucket.uri)), DataSettings(), FEATURES), []
+    next(reader.read_chunks(10**9, shares.append))
+    assert np.count_nonzero(shares) == 20 and sum(shares) < 1
 
 
 def test_aborted_load_sends_none_of_its_waiting_requests(bucket):

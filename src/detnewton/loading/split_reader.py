@@ -154,7 +154,7 @@ class SplitSource(NamedTuple):
 
     def start_reading(self) -> "SplitSource":
         """Return the source to decode. No result may be used until its `verify_reads` has returned."""
-        if self.files[0].is_local:
+        if self.files[0].is_local and len(self.files) == 1:  # For small files, this would cost as much as the read.
             self.check_unchanged()
         return self._replace(files=self.verification.start_reading(self.files)) if self.verification else self
 
@@ -221,6 +221,11 @@ def _choose_merge_limits(max_byte_count: int, feature_count: int) -> MergeLimits
     return MergeLimits(file_byte_count, _count_packed_files(max_byte_count, feature_count), buffer_byte_count)
 
 
+def choose_profile_merge_limits(max_span_bytes: int, column_count: int) -> MergeLimits:
+    """Return those of a load whose `choose_span_bytes` is `max_span_bytes`."""
+    return _choose_merge_limits(_SPAN_DIVISOR * max_span_bytes, column_count)
+
+
 def choose_span_bytes(byte_count: int) -> int:
     """Return the size of the CSV and Arrow spans of a read whose chunks or buffers may take `byte_count`."""
     return min(max(byte_count // _SPAN_DIVISOR, _MIN_SPAN_BYTES), MAX_SPAN_BYTES)
@@ -253,7 +258,7 @@ def check_batch_bytes(
             return _measure_file_pages(file, source.split, categorical_names, names, report_progress, memory_limit)
         return _measure_file_batches(file, report_progress)
 
-    sizes = list(map_in_threads(measure_file, source.files, _choose_file_thread_count(source)))
+    sizes = list(map_in_threads(measure_file, source.files, choose_file_thread_count(source)))
     # Parquet needs no parser, so a page may also take that part of the process's overhead.
     required_limits = [
         math.ceil(
@@ -303,7 +308,7 @@ def _is_measurable(file: DataFile) -> bool:
     return file.is_local or len(file.head) == file.size or file.size > _MEASURED_REMOTE_FILE_BYTES
 
 
-def _choose_file_thread_count(source: SplitSource) -> int:
+def choose_file_thread_count(source: SplitSource) -> int:
     return 1 if source.files[0].is_local else min(len(source.files), _REMOTE_FILE_COUNT)
 
 
@@ -509,7 +514,7 @@ class SplitReader:
         with translate_read_errors(f"file {self.source.files[0].path}"):
             files = rule_out_checksums(self.source.files)
         limits = _choose_merge_limits(max_byte_count, self._layout.feature_count)
-        thread_count = _choose_file_thread_count(self.source)
+        thread_count = choose_file_thread_count(self.source)
         has_vectors = any(name.endswith("]") for name in self.feature_names)  # Their lengths take another request.
         open_file = partial(self._open_table, max_byte_count)
         self._counted_row_count = self._counted_byte_count = file_index = 0

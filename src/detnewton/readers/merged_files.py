@@ -28,6 +28,7 @@ from detnewton.readers.stores.read_timeouts import release_pages
 
 _MAGIC = b"PAR1"
 _TRAILER_BYTES = 8
+_LOCAL_REPORT_BYTES = 2**17
 _FOOTER_SHARE = 1 / 16
 """Of a buffer, for the merged footers. Arrow's parsed footer takes about 25 times their size."""
 
@@ -107,7 +108,7 @@ def merge_files(
     """Read each of `files` whole, and yield them in order: merged with their neighbours where possible.
 
     A file with an invalid footer is yielded by itself, so that opening it reports the cause.
-    `report_bytes` receives the size of each file that has been read, and 0 before a request. It may raise to abort.
+    `report_bytes` receives counts of bytes that have been read, and 0 before a request. It may raise to abort.
     """
     bounds = [0, *itertools.accumulate(file.size for file in files)]
     footer_capacity = min(bounds[-1], int(_FOOTER_SHARE * limits.buffer_byte_count))
@@ -154,7 +155,10 @@ def _read_files(
             except TimeoutError:
                 release_pages(content)
                 raise
-        report_bytes(file.size)
+        # A local file takes microseconds, so its reports would contend for the caller's lock.
+        step = _LOCAL_REPORT_BYTES if file.is_local else 1
+        if byte_count := step * (bounds[index + 1] // step - bounds[index] // step):
+            report_bytes(byte_count)
         return file
 
     return list(map_in_threads(read_file, range(len(files)), thread_count))
