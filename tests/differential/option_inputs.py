@@ -124,6 +124,17 @@ def generate_files(case, seed):
     return files
 
 
+def divide_file(file, part_count=24):
+    """Return Parquet files with the same rows, which belong to the same shard."""
+    parts = np.array_split(np.arange(len(file.rows)), part_count)
+    directory = file.path.removesuffix(".parquet")
+    separator = "-" if "/" in directory else "/"
+    return [
+        DataFile(file.hour, f"{directory}{separator}{index:02}.parquet", file.rows.iloc[rows].reset_index(drop=True))
+        for index, rows in enumerate(parts)
+    ]
+
+
 def build_spark_vectors(length, indices, values):
     """Return sparse vectors from the matrices `indices` and `values`, which have one row for each vector."""
     row_count, element_count = values.shape

@@ -15,7 +15,7 @@ from tests.differential.option_cases import (
     has_id_fields,
     list_refusal_causes,
 )
-from tests.differential.option_inputs import build_table, generate_files, get_snapshot_name, write_input
+from tests.differential.option_inputs import build_table, divide_file, generate_files, get_snapshot_name, write_input
 from tests.differential.option_oracle import CaseObjective, list_window_hours, select_training_rows
 from tests.differential.option_runs import CommandError, train_case
 
@@ -68,7 +68,19 @@ def test_every_refusal_has_a_case_without_another_cause():
 
 @pytest.mark.parametrize(("case", "seed"), list_parameters(is_refused=False))
 def test_training_gives_the_independent_optimum(case, seed, tmp_path):
-    files = generate_files(case, seed)
+    check_training(case, seed, generate_files(case, seed), tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("case", "seed"),
+    [item for item in list_parameters(is_refused=False) if item.values[0]["format"] in ("parquet", "keys", "delta")],
+)
+def test_training_on_many_small_files_gives_the_independent_optimum(case, seed, tmp_path):
+    """They are packed into splits, and each split's files are read as one."""
+    check_training(case, seed, [item for file in generate_files(case, seed) for item in divide_file(file)], tmp_path)
+
+
+def check_training(case, seed, files, tmp_path):
     write_input(case, files, tmp_path / "data")
     model = train_case(case, seed, tmp_path / "data", tmp_path)
 
