@@ -136,10 +136,10 @@ class PipelineState:
         return count_split_bytes(cached) + sum(load.reserved_byte_count for load in loads)
 
     def count_usable_bytes(self, split: PipelineSplit) -> int:
+        if not split.is_streamed_speculative_task:
+            return self.row_capacity
         file_byte_count = sum(other.source.split.byte_count for other in split.allocation.splits.values())
-        is_streamed = split.is_streamed_speculative_task and file_byte_count > self.estimate_capacity(
-            split.allocation.slot
-        )
+        is_streamed = file_byte_count > self.estimate_capacity(split.allocation.slot)
         return self.reserve_byte_count if is_streamed else self.row_capacity
 
     def estimate_row_bytes(self) -> float:

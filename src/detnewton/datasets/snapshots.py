@@ -4,7 +4,7 @@ import os
 import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from functools import partial
+from functools import lru_cache, partial
 from typing import NamedTuple
 from urllib.parse import quote
 
@@ -50,6 +50,7 @@ class _DirectoryContent(NamedTuple):
     orphaned_checksums: list[DataFile]
 
 
+@lru_cache(maxsize=256)
 def get_snapshot_uri(root_uri: str, snapshot: str) -> str:
     validate_name("snapshot", snapshot)
     if not URI_SCHEME.match(root_uri):

@@ -4,6 +4,7 @@ import bisect
 import itertools
 import math
 from collections.abc import Sequence
+from operator import attrgetter
 
 import msgspec
 
@@ -20,6 +21,8 @@ _MAX_WHOLE_SPAN_RATIO = 1.9
 
 PartitionValue = bool | int | float | str | None
 """A date or a time is its text."""
+
+_get_byte_count = attrgetter("byte_count")
 
 
 class FileMetadata(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
@@ -85,7 +88,7 @@ class Split(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def byte_count(self) -> float:
-        packed_byte_count = sum(file.byte_count for file in self.packed_files) if self.packed_files else 0
+        packed_byte_count = sum(map(_get_byte_count, self.packed_files)) if self.packed_files else 0
         return self.file.byte_count / self.part_count + packed_byte_count
 
 

@@ -70,6 +70,7 @@ class SplitHost:
         previous: "SplitHost | None",
     ) -> None:
         self.listing = listing
+        self._located_splits: dict[int, tuple[AllocatedSplit, Listing, tuple[DataFile, ...]]] = {}
         self._identity = identity
         self._assignment = assignment
         self._slot = assignment.slot
@@ -168,7 +169,7 @@ class SplitHost:
                 self._unlisted[index] = describe_failure(refusal, SplitSize())
                 continue
             try:
-                sources[index] = self._build_source(split)._replace(corrections=corrections)
+                sources[index] = self._build_source(index, split)._replace(corrections=corrections)
             except DetnewtonError as error:
                 self._unlisted[index] = describe_failure(error, SplitSize())
         key = ColumnKey(settings, columns.names, columns.encoding)
@@ -258,11 +259,16 @@ class SplitHost:
     def get_usage(self) -> tuple[int, int]:
         return self._pipeline.read_byte_count, self._pipeline.measure_capacity(self._slot)
 
-    def _build_source(self, item: AllocatedSplit) -> SplitSource:
+    def _build_source(self, index: int, item: AllocatedSplit) -> SplitSource:
         """Return the source of an allocated split. None of its rows is used unless its files are the expected ones."""
         split, snapshot, digest = item.split, self._assignment.snapshots[item.age], item.fingerprint_digest
         find_files = self.listing.find_files if digest else self.listing.locate_root_files
-        source = SplitSource(split, find_files(snapshot, split), snapshot, item.age, item.is_speculative)
+        # Each change of the allocation describes all of its splits again, and a packed one has hundreds of files.
+        previous_item, listing, files = self._located_splits.get(index, (None, None, ()))
+        if item != previous_item or listing is not self.listing:
+            files = find_files(snapshot, split)
+            self._located_splits[index] = item, self.listing, files
+        source = SplitSource(split, files, snapshot, item.age, item.is_speculative)
         is_expected = bool(digest) or any(entry.fingerprint for entry in split.files)
         # Only a shard's first file has its fingerprint, but the responses for the others need a comparison too.
         is_expected |= snapshot in self._assignment.shard_fingerprint_snapshots and not source.files[0].is_local

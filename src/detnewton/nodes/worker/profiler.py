@@ -21,6 +21,7 @@ from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
 from detnewton.loading.encoding_advice import explain_error
+from detnewton.loading.merged_profiles import profile_merged_files
 from detnewton.loading.probes import (
     MAX_STALLED_READ_COUNT,
     MAX_STALLED_READER_COUNT,
@@ -238,16 +239,27 @@ class _ProfileJob:
             self.record_progress()
             self.completed_share += (_MAX_UNFINISHED_SHARE - self.completed_share) / (16 * len(names))
 
-        profiles, whole, self.progress_time = [], self.source.split, time.monotonic()
+        def profile_file(file: DataFile, split: Split = self.source.split) -> SplitProfile:
+            return profile_split(file, split, settings, names, report_progress, max_span_bytes, sketched_names)
+
+        whole, self.progress_time = self.source.split, time.monotonic()
         source = limit_read_time(self.source, timer).start_reading()
+        profiles, merged_paths = list[SplitProfile](), set[str]()
+        if not settings.bucket:  # The sample for the edges of buckets is seeded by each file's name.
+            try:
+                profiles, merged_paths = profile_merged_files(
+                    source, len(names), max_span_bytes, profile_file, report_progress
+                )
+            except ScanAbortedError:
+                return
         for file, entry in zip(source.files, whole.files, strict=True):
+            if file.path in merged_paths:
+                continue
             if not self.is_needed():
                 return
             split = replace(whole, file=entry, packed_files=())
             try:
-                profiles.append(
-                    profile_split(file, split, settings, names, report_progress, max_span_bytes, sketched_names)
-                )
+                profiles.append(profile_file(file, split))
             except ScanAbortedError:
                 return
             except Exception as error:
