@@ -28,7 +28,7 @@ async def start_upload_path(network, topology, bytes_per_second, dimension):
     else:
         relay_url = proxy.url if topology == "before_relay" else network.start_relay("relay", [proxy.url])[0]
         worker = network.start_scripted_worker("w", [], [relay_url])
-    await wait_until_async(lambda: len(worker.uplink.links) == 2 and proxy.count_connections() == 2)
+    await wait_until_async(lambda: len(worker.uplink.links) == 2 and proxy.count_connections() >= 2)
     replica.hub.set_assignment(build_assignment())
     await wait_until_async(lambda: replica.get_messages(Inventory))
     replica.hub.send_allocation(build_allocation("w", [0]))
@@ -146,6 +146,19 @@ async def test_abandoned_upload_is_cancelled_at_both_ends(network, cause):
     assert receiver.reserved_byte_count == 0
     await wait_until_async(lambda: not worker.uplink.outbox.list_parts(tag))
     assert not replica.get_messages(Submission)
+
+
+async def test_late_offer_is_rejected_and_counted_without_a_transfer(network):
+    replica, worker, _ = await start_upload_path(network, "direct", None, 2000)
+    tag = worker.request.tag
+    replica.hub.answers.set_round("", replace(tag, round_number=2))  # The next request has yet to reach the worker.
+
+    worker.submit(build_hessian(2000))
+
+    [rejection] = await wait_until_async(lambda: worker.rejections)
+    assert (rejection.reason, rejection.tag, rejection.part_number) == (RejectionReason.WRONG_ROUND, tag, 1)
+    assert replica.hub.refusal_counts == {RejectionReason.WRONG_ROUND: 1}
+    assert count_sent_bytes(worker) < CHUNK_BYTES and not worker.uplink.outbox.list_parts(tag)
 
 
 async def start_full_hub(network, monkeypatch, second_site, has_relay=False):
