@@ -104,6 +104,15 @@ def test_the_type_of_the_values_changes_nothing(row_count, is_weighted):
             assert_allclose(moments.click_means, np.average(values, weights=click_weights), rtol=1e-11)
 
 
+@pytest.mark.parametrize("dtype", [np.float32, np.float64])
+def test_large_float32_values_need_no_rounding_errors(dtype):
+    generator = np.random.default_rng(0)
+    values = (10 ** generator.uniform(8, 18, 700)).astype(np.float32)
+    block, _ = build_block([values.astype(dtype)], draw_roles(generator, 700, is_weighted=False))
+    assert not len(block.error_columns)
+    assert_array_equal(restore_columns(block), [values])
+
+
 @pytest.mark.parametrize("row", [0, 100, 299])
 @pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf, 1e91, np.int64(2**53 + 1), np.float32("nan")])
 def test_a_refused_column_can_be_stored_again(value, row):

@@ -89,7 +89,7 @@ def store_column(builder: np.ndarray, column: int, value_type: int, address: int
         builder[BuilderField.HAS_EQUAL_WEIGHTS.value],
     )
     minimum, maximum = (lowest, highest) if has_equal_weights else _find_weighted_range(parts, weights, lowest, highest)
-    shift = _choose_shift(builder, source, minimum, maximum)
+    shift = _choose_shift(builder, parts, minimum, maximum)
     unit = _choose_unit(max(maximum - shift, shift - minimum))
     for i in range(remainder, padded_count):
         store_value(buffer + 8 * i, shift)
@@ -153,13 +153,13 @@ def _find_weighted_range(parts: Parts, weights: int, lowest: float, highest: flo
 
 
 @compile_kernel()
-def _choose_shift(builder: np.ndarray, source: Source, minimum: float, maximum: float) -> float:
-    """Return a sample median if it is far larger than the spread, otherwise mostly 0, which keeps float32 input exact.
+def _choose_shift(builder: np.ndarray, parts: Parts, minimum: float, maximum: float) -> float:
+    """Return a sample median if it is far larger than the spread, otherwise mostly 0, which keeps float32 values exact.
 
     Subtracting the median from a far smaller value would round that value away, so such a column does not use it.
     `minimum` and `maximum` are those of the rows of positive weight.
     """
-    count, sample = builder[BuilderField.SAMPLE_COUNT.value], allocate_stack(_BUFFER_BYTES)
+    source, count, sample = parts[0][0], builder[BuilderField.SAMPLE_COUNT.value], allocate_stack(_BUFFER_BYTES)
     store_value(sample, 0.0)
     for k in range(count):
         value, index = read_value(source, load_item(builder[BuilderField.SAMPLE_ROWS_ADDRESS.value], k, np.int64)), k
@@ -173,7 +173,17 @@ def _choose_shift(builder: np.ndarray, source: Source, minimum: float, maximum: 
         return median
     # The limit of precision is checked relative to the origin, also where sentinels hide the offset from the sample.
     origin = min(max(0.0, minimum), maximum)
-    return origin if abs(origin) > _FLOAT32_MAX_INTEGER or np.float32(origin) != origin else 0.0
+    if abs(origin) <= _FLOAT32_MAX_INTEGER and np.float32(origin) == origin:
+        return 0.0
+    return 0.0 if _are_parts_exact(parts, 0.0, 1.0, False) else origin
+
+
+@compile_kernel()
+def _are_parts_exact(parts: Parts, shift: float, unit: float, is_integer: bool) -> bool:
+    is_exact = True
+    for source, _, count in parts:
+        is_exact = is_exact and are_cells_exact(source, count, shift, unit, is_integer)
+    return is_exact
 
 
 @compile_kernel()
@@ -205,10 +215,7 @@ def _choose_cell_type(parts: Parts, lowest: float, highest: float, shift: float,
     is_float = unit == 1 and value_type == ValueType.FLOAT32.value and shift == 0
     is_float |= has_integers and max(-lowest, highest) <= _FLOAT32_MAX_INTEGER
     while True:  # The integer types are tried first, and then float32.
-        is_exact = True
-        for source, _, count in parts:
-            if is_exact and not (has_integers if is_integer else is_float):
-                is_exact = are_cells_exact(source, count, shift, unit, is_integer)
+        is_exact = (has_integers if is_integer else is_float) or _are_parts_exact(parts, shift, unit, is_integer)
         if not is_integer:
             return CellType.FLOAT32.value, not is_exact
         if is_exact:
