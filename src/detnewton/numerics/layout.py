@@ -62,7 +62,7 @@ VALUE_SIZES = 1, 2, 4, 8, 4, 8
 class CellType(enum.IntEnum):
     """How a column's cells are stored. Each cell stands for a float32 value, which the integer types hold exactly.
 
-    Only `emit_cell_load` and `emit_cell_store` in `jit/tile_intrinsics.py`, and `Tiles.read_column`, interpret cells.
+    Kernels read cells only through `emit_cell_load` in `jit/tile_intrinsics.py`, and NumPy through `Tiles.read_column`.
     """
 
     UINT8 = 0

@@ -1,9 +1,9 @@
 """Numba loops over tiles (see `numerics/layout.py`), which they receive as `Tiles.descriptor`.
 
-All arithmetic is float64.
-The innermost loops are written so that LLVM vectorises them; journal/decisions/gradient-kernel.md lists what prevents
-it. Their order of summation depends only on the processor and the array shapes. Indexes are not checked. Call the
-kernels through `numerics/native.py`, which caches their machine code if they neither allocate nor raise.
+All arithmetic is float64. The innermost loops are written so that LLVM vectorises them;
+journal/decisions/gradient-kernel.md lists what prevents it. Their order of summation depends only on the processor, the
+array shapes and the cell types. Indexes are not checked. Call the kernels through `numerics/native.py`, which caches
+their machine code if they neither allocate nor raise.
 """
 
 import math

@@ -1,6 +1,6 @@
 """The vector loops of `store_kernel.py`. They can be called only from compiled code.
 
-Each loop branches on the `ValueType` of its source, and then computes in float64, so it is compiled only once. The
+Each function branches on the `ValueType` of its source at run time, so Numba compiles its callers only once. The
 vectors are explicit, because LLVM's vectoriser can emit neither such a branch nor non-temporal stores.
 """
 
@@ -150,94 +150,106 @@ def write_runs(_typing_context: Any, source: Any, tiles: Any, positions: Any, sc
     """
 
     def generate(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        address, tile_count, row_count, stride = cgutils.unpack_tuple(builder, values[1])
-        (position, error_position), (shift, unit), (first_row, weights) = (
-            cgutils.unpack_tuple(builder, value) for value in values[2:]
-        )
-        integer, shifts = address.type, _broadcast(builder, shift, _STEP)
-        multipliers = _broadcast(builder, builder.fdiv(unit.type(1), unit), _STEP)
-        add = partial(builder.fadd, flags=_FLAGS)
-        total, square_total = (_Accumulator(builder, DOUBLES(None), add) for _ in range(2))
-        content_hash, weighted = _ContentHash(builder, first_row), cgutils.alloca_once(builder, _STEP)
-        has_underflow = cgutils.alloca_once_value(builder, cgutils.false_bit)
-
-        def store_floats(tile: Any, run: Any, row: Any, deviations: Any) -> None:
-            # Only a row of weight 0 can exceed float32's range. It stays finite, so that its weighted products are 0.
-            cells = _select_extremes(builder, "<", builder.fmul(deviations, multipliers), _STEP(FLOAT32_MAX))
-            cells = _select_extremes(builder, ">", cells, _STEP(-FLOAT32_MAX))
-            emit_cell_store(builder, CellType.FLOAT32, run, row, cells, is_uncached=True)
-            with builder.if_then(builder.icmp_signed(">=", error_position, integer(0))):
-                rounded, (error_run, _) = (
-                    _round_to_floats(builder, cells),
-                    unpack_position(builder, tile, error_position),
-                )
-                errors = builder.fsub(cells, rounded)
-                emit_cell_store(builder, CellType.FLOAT32, error_run, row, errors, is_uncached=True)
-                is_zero = builder.fcmp_ordered("==", rounded, _STEP(None))
-                is_lost = builder.and_(is_zero, builder.fcmp_ordered("!=", deviations, _STEP(None)))
-                builder.store(builder.or_(builder.load(has_underflow), _is_any(builder, is_lost)), has_underflow)
-
-        def add_sums(index: Any, numbers: Any, deviations: Any) -> None:
-            content_hash.add_values(_split_vector(builder, numbers))
-            builder.store(deviations, weighted)
-            with builder.if_then(builder.icmp_signed("!=", weights, integer(0))):
-                factors = emit_number_load(builder, ir.DoubleType(), weights, index, _STEP)
-                builder.store(builder.fmul(factors, deviations), weighted)
-            squares = builder.fmul(builder.load(weighted), deviations, flags=_FLAGS)
-            total.add_vectors(_split_vector(builder, builder.load(weighted)))
-            square_total.add_vectors(_split_vector(builder, squares))
-
-        @contextmanager
-        def loop_over_cells() -> Iterator[tuple[Any, Any, Any, Any]]:
-            """Yield the addresses of the tile and of the run, the row in the tile, and the index of the value."""
-            with cgutils.for_range(builder, tile_count) as loop:
-                tile, first_index = (
-                    builder.add(address, builder.mul(loop.index, stride)),
-                    builder.mul(loop.index, row_count),
-                )
-                with _loop_over_steps(builder, integer(0), row_count) as row:
-                    yield tile, unpack_position(builder, tile, position)[0], row, builder.add(first_index, row)
-
-        (source_address, value_type), (_, selector) = (
-            cgutils.unpack_tuple(builder, values[0]),
-            unpack_position(builder, address, position),
-        )
-        has_cell_type = cgutils.false_bit
-        for cell_type in CellType:
-            is_pair = builder.and_(
-                builder.icmp_signed("==", selector, integer(cell_type.value)),
-                builder.icmp_signed("==", value_type, integer(ValueType[cell_type.name].value)),
-            )
-            has_cell_type = builder.or_(has_cell_type, is_pair)
-        is_raw = builder.and_(
-            builder.fcmp_ordered("==", shift, shift.type(0)), builder.fcmp_ordered("==", unit, unit.type(1))
-        )
-        with builder.if_else(builder.and_(has_cell_type, is_raw)) as (copy_branch, conversion_branch):
+        writer = _RunWriter(builder, values)
+        with builder.if_else(writer.are_values_cells()) as (copy_branch, conversion_branch):
             with copy_branch:
-                for cell_type in emit_switch(builder, selector, CellType):
-                    size, element = CELL_SIZES[cell_type], _VALUE_ELEMENTS[ValueType[cell_type.name]]
-                    with loop_over_cells() as (_, run, row, index):
-                        cells = emit_vector_load(builder, source_address, index, ir.VectorType(element, _STEP.count))
-                        emit_uncached_store(
-                            builder, cells, builder.add(run, builder.mul(row, integer(size))), size * _STEP.count
-                        )
-                        numbers = emit_conversion(builder, cells, _STEP)
-                        add_sums(index, numbers, numbers)
-            with conversion_branch, loop_over_cells() as (tile, run, row, index):
-                numbers = _load_values(builder, values[0], index)
-                deviations = builder.fsub(numbers, shifts)
-                add_sums(index, numbers, deviations)
-                for cell_type in emit_switch(builder, selector, CellType):
-                    if cell_type == CellType.FLOAT32:
-                        store_floats(tile, run, row, deviations)
-                    else:
-                        emit_cell_store(builder, cell_type, run, row, deviations, is_uncached=True)
-        results = [total.reduce(), square_total.reduce(), content_hash.total.reduce(), builder.load(has_underflow)]
-        return context.make_tuple(builder, signature.return_type, results)
+                writer.copy_values()
+            with conversion_branch:
+                writer.convert_values()
+        return context.make_tuple(builder, signature.return_type, writer.get_results())
 
     return_type = types.Tuple([types.float64, types.float64, types.uint64, types.boolean])
     pair = types.UniTuple(types.int64, 2)
     return return_type(_SOURCE, types.UniTuple(types.int64, 4), pair, types.UniTuple(types.float64, 2), pair), generate
+
+
+class _RunWriter:
+    """Emits the loops of `write_runs`, whose arguments are `values`."""
+
+    def __init__(self, builder: Any, values: Any) -> None:
+        self._builder, self._source = builder, values[0]
+        self._address, self._tile_count, self._row_count, self._stride = cgutils.unpack_tuple(builder, values[1])
+        self._position, self._error_position = cgutils.unpack_tuple(builder, values[2])
+        self._shift, self._unit = cgutils.unpack_tuple(builder, values[3])
+        first_row, self._weights = cgutils.unpack_tuple(builder, values[4])
+        _, self._cell_type = unpack_position(builder, self._address, self._position)
+        self._total = _Accumulator(builder, DOUBLES(None), partial(builder.fadd, flags=_FLAGS))
+        self._square_total = _Accumulator(builder, DOUBLES(None), partial(builder.fadd, flags=_FLAGS))
+        self._content_hash = _ContentHash(builder, first_row)
+        self._has_underflow = cgutils.alloca_once_value(builder, cgutils.false_bit)
+
+    def are_values_cells(self) -> Any:
+        builder, (_, value_type) = self._builder, cgutils.unpack_tuple(self._builder, self._source)
+        has_same_type = cgutils.false_bit
+        for cell_type in CellType:
+            is_cell_type = builder.icmp_signed("==", self._cell_type, value_type.type(cell_type.value))
+            is_value_type = builder.icmp_signed("==", value_type, value_type.type(ValueType[cell_type.name].value))
+            has_same_type = builder.or_(has_same_type, builder.and_(is_cell_type, is_value_type))
+        is_unshifted = builder.fcmp_ordered("==", self._shift, self._shift.type(0))
+        is_unscaled = builder.fcmp_ordered("==", self._unit, self._unit.type(1))
+        return builder.and_(has_same_type, builder.and_(is_unshifted, is_unscaled))
+
+    def copy_values(self) -> None:
+        builder, (address, _) = self._builder, cgutils.unpack_tuple(self._builder, self._source)
+        for cell_type in emit_switch(builder, self._cell_type, CellType):
+            size, element = CELL_SIZES[cell_type], _VALUE_ELEMENTS[ValueType[cell_type.name]]
+            with self._loop_over_cells() as (_, run, row, index):
+                cells = emit_vector_load(builder, address, index, ir.VectorType(element, _STEP.count))
+                target = builder.add(run, builder.mul(row, row.type(size)))
+                emit_uncached_store(builder, cells, target, size * _STEP.count)
+                numbers = emit_conversion(builder, cells, _STEP)
+                self._add_sums(index, numbers, numbers)
+
+    def convert_values(self) -> None:
+        builder = self._builder
+        shifts = _broadcast(builder, self._shift, _STEP)
+        multipliers = _broadcast(builder, builder.fdiv(self._unit.type(1), self._unit), _STEP)
+        with self._loop_over_cells() as (tile, run, row, index):
+            numbers = _load_values(builder, self._source, index)
+            deviations = builder.fsub(numbers, shifts)
+            self._add_sums(index, numbers, deviations)
+            for cell_type in emit_switch(builder, self._cell_type, CellType):
+                cells = deviations
+                if cell_type == CellType.FLOAT32:
+                    # Only a row of weight 0 can exceed float32's range. It stays finite, so that its products are 0.
+                    cells = _select_extremes(builder, "<", builder.fmul(cells, multipliers), _STEP(FLOAT32_MAX))
+                    cells = _select_extremes(builder, ">", cells, _STEP(-FLOAT32_MAX))
+                    with builder.if_then(builder.icmp_signed(">=", self._error_position, row.type(0))):
+                        self._store_errors(tile, row, deviations, cells)
+                emit_cell_store(builder, cell_type, run, row, cells, is_uncached=True)
+
+    def get_results(self) -> list[Any]:
+        sums = [item.reduce() for item in (self._total, self._square_total, self._content_hash.total)]
+        return [*sums, self._builder.load(self._has_underflow)]
+
+    @contextmanager
+    def _loop_over_cells(self) -> Iterator[tuple[Any, Any, Any, Any]]:
+        """Yield the addresses of the tile and of the run, the row in the tile, and the index of the value."""
+        builder = self._builder
+        with cgutils.for_range(builder, self._tile_count) as loop:
+            tile = builder.add(self._address, builder.mul(loop.index, self._stride))
+            run, _ = unpack_position(builder, tile, self._position)
+            with _loop_over_steps(builder, tile.type(0), self._row_count) as row:
+                yield tile, run, row, builder.add(builder.mul(loop.index, self._row_count), row)
+
+    def _add_sums(self, index: Any, numbers: Any, deviations: Any) -> None:
+        builder = self._builder
+        self._content_hash.add_values(_split_vector(builder, numbers))
+        weighted = cgutils.alloca_once_value(builder, deviations)
+        with builder.if_then(builder.icmp_signed("!=", self._weights, index.type(0))):
+            factors = emit_number_load(builder, ir.DoubleType(), self._weights, index, _STEP)
+            builder.store(builder.fmul(factors, deviations), weighted)
+        squares = builder.fmul(builder.load(weighted), deviations, flags=_FLAGS)
+        self._total.add_vectors(_split_vector(builder, builder.load(weighted)))
+        self._square_total.add_vectors(_split_vector(builder, squares))
+
+    def _store_errors(self, tile: Any, row: Any, deviations: Any, cells: Any) -> None:
+        builder, rounded = self._builder, _round_to_floats(self._builder, cells)
+        run, _ = unpack_position(builder, tile, self._error_position)
+        emit_cell_store(builder, CellType.FLOAT32, run, row, builder.fsub(cells, rounded), is_uncached=True)
+        is_zero = builder.fcmp_ordered("==", rounded, _STEP(None))
+        is_lost = builder.and_(is_zero, builder.fcmp_ordered("!=", deviations, _STEP(None)))
+        builder.store(builder.or_(builder.load(self._has_underflow), _is_any(builder, is_lost)), self._has_underflow)
 
 
 class _Accumulator:
