@@ -25,6 +25,7 @@
 ## Id models
 
 - [Ids are 64-bit keys in a vocabulary](id-keys.md)
+- [A model records that a column held only integer ids](integer-ids.md)
 - [The optimizer of id models](id-optimizer.md)
 - [Id rounds on the cluster](id-rounds.md)
 - [Storing and serving id models](id-storage.md)
@@ -45,6 +46,7 @@
 - [Cells of 1, 2 and 4 bytes](narrow-cells.md)
 - [Loading a shard](loading.md)
 - [Small Parquet files are read as one](small-files.md)
+- [Scoring with the readers of training](scoring-readers.md)
 - [Loading splits](split-loading.md)
 - [A cache of splits within a memory limit](split-cache.md)
 - [Scans, backups and the memory limit](memory-accounting.md)
