@@ -14,6 +14,7 @@ from detnewton.numerics.jit.memory_access import (
 
 _LITERAL, _SHORT_COPY, _LONG_COPY = 0, 1, 3
 _MAX_SHORT_LITERAL_BYTES = 60
+_HALF_BLOCK_BYTES = BLOCK_BYTES // 2
 _LENGTHS = np.array([4 + (tag >> 2 & 7) if tag & 3 == _SHORT_COPY else 1 + (tag >> 2) for tag in range(256)])
 _OFFSET_ADDENDS = np.array([tag >> 5 << 8 if tag & 3 == _SHORT_COPY else 0 for tag in range(256)])
 _OFFSET_MASKS = np.array([0, 0xFF, 0xFFFF, 0xFFFFFFFF])
@@ -43,7 +44,10 @@ def decompress_snappy(source: int, source_end: int, target_start: int, byte_coun
             offset = (load_value(source + 1, np.int64) & _OFFSET_MASKS[kind]) + _OFFSET_ADDENDS[tag]
             if _MIN_OFFSETS[tag] <= offset <= target - target_start:
                 literal_mask = (kind - 1) >> 63
-                copy_bytes(target, target - offset + (source + 1 - target & literal_mask), BLOCK_BYTES)
+                origin = target - offset + (source + 1 - target & literal_mask)
+                copy_bytes(target, origin, _HALF_BLOCK_BYTES)
+                if length > _HALF_BLOCK_BYTES:  # Most tags are short, and an unaligned block spans two cache lines.
+                    copy_bytes(target + _HALF_BLOCK_BYTES, origin + _HALF_BLOCK_BYTES, _HALF_BLOCK_BYTES)
                 source, target = source + 1 + kind + ((tag >> 2) + 1 & literal_mask), target + length
                 continue
         operand_bytes = max(length - _MAX_SHORT_LITERAL_BYTES, 0) if kind == _LITERAL else 1 << kind - 1
