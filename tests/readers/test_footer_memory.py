@@ -3,6 +3,7 @@
 import gc
 import multiprocessing
 import re
+import weakref
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -17,6 +18,7 @@ from detnewton.errors import MemoryLimitError
 from detnewton.loading.split_reader import check_batch_bytes
 from detnewton.readers.parquet.pages import ParquetLayout
 from testing.known_issues import check_expectation, expect_known_issue
+from testing.parquet_pages import list_spans
 from testing.split_sources import build_source, scan_sources
 from testing.waiting import wait_until
 from tests.readers.long_texts import DOCUMENTED_OVERHEAD_BYTES, MEMORY_LIMIT
@@ -45,6 +47,20 @@ def test_footer_of_300000_column_chunks_is_refused_or_read_within_the_limit(tmp_
         with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
             row_count, peak_byte_count = executor.submit(measure_resident_bytes, path, memory_limit).result()
         assert row_count == expected_row_count and peak_byte_count <= memory_limit + DOCUMENTED_OVERHEAD_BYTES
+
+
+def test_open_splits_of_a_file_share_its_parsed_footer_only_while_it_is_unchanged(tmp_path):
+    path = write_row_groups(tmp_path / "a.parquet", 3)
+    first, second = (list_spans(path, [])[0].pages.layout for _ in range(2))
+    assert first.metadata is second.metadata and first.chunks.jobs is second.chunks.jobs
+
+    rewritten = list_spans(write_row_groups(path, 2), [])[0].pages.layout
+    assert (len(first.chunks.jobs), len(rewritten.chunks.jobs)) == (3, 2)
+
+    footer = weakref.ref(first.footer)
+    del first, second
+    gc.collect()
+    assert footer() is None
 
 
 @pytest.mark.parametrize(("memory_limit", "is_reserved"), [(10**8, True), (4 * 10**9, False)])

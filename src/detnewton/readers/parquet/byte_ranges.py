@@ -65,9 +65,7 @@ def measure_footer(file: DataFile, tail: bytes) -> int:
     """Return the size of the footer with its trailer, or only that of the trailer if it is invalid."""
     footer_size = int.from_bytes(tail[-_TRAILER_BYTES:-4], "little") + _TRAILER_BYTES
     return (
-        footer_size
-        if tail.endswith((b"PAR1", b"PARE")) and footer_size <= file.size
-        else min(_TRAILER_BYTES, file.size)
+        footer_size if tail[-4:] in (b"PAR1", b"PARE") and footer_size <= file.size else min(_TRAILER_BYTES, file.size)
     )
 
 

@@ -6,7 +6,6 @@ import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -17,7 +16,15 @@ from detnewton.model.struct_fields import FieldPath, get_column
 from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.layout import ValueType
 from detnewton.numerics.native import call_kernel
-from detnewton.readers.parquet.kernels.fields import ABSENT, PADDING_BYTES, STACK_SHAPE, Codec, Job, encode_path
+from detnewton.readers.parquet.kernels.fields import PADDING_BYTES, Codec, Job
+from detnewton.readers.parquet.parsed_footers import (
+    CHUNK_METADATA,
+    ChunkTable,
+    ParsedFooter,
+    open_parquet_reader,
+    read_records,
+    read_struct,
+)
 from detnewton.readers.parquet.span_input import SpanInput
 from detnewton.readers.parquet.workspace import allocate_workspace
 from detnewton.readers.stores.data_file import DataFile
@@ -28,20 +35,12 @@ FLAT_TYPES = {
     *(pa.int8(), pa.int16(), pa.int32(), pa.int64(), pa.uint8(), pa.uint16(), pa.uint32(), pa.uint64()),
 }
 """The Arrow types of the numbers that the page decoder reads."""
-_SCHEMA_ELEMENT, _SCHEMA_FIELDS = (2,), [(1,), (3,), (5,), (6,), (10, 10, 2)]
-"""Thrift field ids: `type`, `repetition_type`, `num_children`, `converted_type`, and an integer type's `isSigned`."""
-_CHUNK_METADATA, _CHUNK_FIELDS = (4, 1, 3), [(1,), (4,), (5,), (6,), (7,), (9,), (11,), (12, 3)]
-"""`type`, `codec`, `num_values`, both total sizes, the data and dictionary page offsets, and `null_count`."""
 _PAGE_FIELDS = [(1,), (2,), (3,), (5, 1), (8, 1)]
 """Of a page header: `type`, both sizes, and `num_values` of either version of a data page."""
 _MIN_CHUNK_METADATA_BYTES = 8
 _PARSED_CHUNK_BYTES = 1500
 """Measured: what Arrow's metadata and the page decoder's jobs take for each column chunk of a file."""
 _DICTIONARY_PAGE = 2
-_REQUIRED, _OPTIONAL, _REPEATED = range(3)
-_UNSIGNED_TYPES = range(11, 15)
-"""The converted types from UINT_8 to UINT_64."""
-_TRAILER_BYTES = 8
 _MAX_GAP_BYTES = 2**16
 """Reading such a gap costs less than another read."""
 _STREAM_BUFFER_BYTES = 4 * 2**20
@@ -72,48 +71,34 @@ class ParquetLayout:
     file: DataFile
     tail: bytes
     """The file's last bytes, with its footer."""
-    metadata: pq.FileMetaData
+    footer: ParsedFooter
     leaf_indexes: dict[str, list[int]]
     field_paths: dict[str, FieldPath] = field(default_factory=dict)
     max_sampled_chunk_size: float = math.inf
     """Above it, every page of a remote chunk is measured."""
-    _jobs: np.ndarray | None = None
-    _uncompressed_sizes: np.ndarray | None = None
-    _null_counts: np.ndarray | None = None
-    _repetitions: np.ndarray | None = None
 
-    @cached_property
-    def row_counts(self) -> np.ndarray:
-        """Of each row group."""
-        return np.array([self.metadata.row_group(index).num_rows for index in range(self.metadata.num_row_groups)])
+    @property
+    def metadata(self) -> pq.FileMetaData:
+        return self.footer.get_reader().metadata
 
-    def get_jobs(self) -> np.ndarray:
-        """Return a `Job` for each row group and leaf column, with a file offset as its source."""
-        if self._jobs is None:
-            self._jobs = self._build_jobs()
-        return self._jobs
+    @property
+    def chunks(self) -> ChunkTable:
+        return self.footer.get_chunks()
 
     def get_chunk_sizes(self, row_groups: Sequence[int], leaf: int) -> tuple[np.ndarray, np.ndarray]:
         """Return the value counts and the uncompressed sizes of a column's chunks, as floats. Unknown ones are 0."""
-        row_counts = self.get_jobs()[row_groups, leaf, Job.ENTRY_COUNT].astype(float)
-        sizes = 0 * row_counts if self._uncompressed_sizes is None else self._uncompressed_sizes[row_groups, leaf]
-        return np.maximum(row_counts, 0), np.maximum(sizes, 0.0)
+        entry_counts = self.chunks.jobs[row_groups, leaf, Job.ENTRY_COUNT]
+        return np.maximum(entry_counts, 0.0), np.maximum(self.chunks.uncompressed_sizes[row_groups, leaf], 0.0)
 
     def find_null_chunks(self, row_groups: Sequence[int], leaves: np.ndarray) -> np.ndarray:
         """Return whether the footer counts a null, by row group and by leaf."""
-        shape = self.get_jobs().shape[:2]
-        return (np.zeros(shape) if self._null_counts is None else self._null_counts)[row_groups][:, leaves] > 0
-
-    def is_optional_leaf(self, leaf: int) -> bool:
-        """Return whether the leaf itself may be null. Call it only for a leaf with a supported job."""
-        assert self._repetitions is not None
-        return bool(self._repetitions[leaf] == _OPTIONAL)
+        return np.asarray(self.chunks.null_counts[row_groups][:, leaves] > 0)
 
     def list_chunk_ranges(self, row_groups: list[int], names: list[str]) -> list[ByteRange]:
         """Return the ranges that Arrow reads for the columns `names` of `row_groups`, in sorted order."""
         if not (leaves := [index for name in names for index in self.leaf_indexes.get(name, [])]):
             return []
-        jobs = self.get_jobs()[row_groups][:, leaves]
+        jobs = self.chunks.jobs[row_groups][:, leaves]
         starts, sizes = jobs[:, :, Job.SOURCE_ADDRESS].ravel(), jobs[:, :, Job.BYTE_COUNT].ravel()
         return sorted(zip(starts.tolist(), (starts + sizes).tolist(), strict=True))
 
@@ -159,10 +144,7 @@ class ParquetLayout:
         Each header of a remote file takes a serial request, so the largest chunk's first page stands for the others.
         That does not apply to a chunk above `max_sampled_chunk_size`.
         """
-        self.get_jobs()
-        if self._uncompressed_sizes is None:
-            return
-        sizes, max_count = self._uncompressed_sizes[row_groups][:, leaves], None if self.file.is_local else 1
+        sizes, max_count = self.chunks.uncompressed_sizes[row_groups][:, leaves], None if self.file.is_local else 1
         indexes = np.argwhere(sizes > min_size)[np.argsort(-sizes[sizes > min_size], kind="stable")]
         for row, column in indexes[:max_count]:
             yield list(itertools.islice(self._read_pages(row_groups[row], leaves[column], min_size), max_count))
@@ -176,7 +158,7 @@ class ParquetLayout:
 
     def _read_pages(self, row_group: int, leaf: int, min_byte_count: int) -> Iterator[_Page]:
         """Yield a chunk's pages until the rest has at most `min_byte_count`. The footer states no page sizes."""
-        job, remaining_size = self.get_jobs()[row_group, leaf], int(self.get_chunk_sizes([row_group], leaf)[1][0])
+        job, remaining_size = self.chunks.jobs[row_group, leaf], int(self.get_chunk_sizes([row_group], leaf)[1][0])
         start, is_compressed = int(job[Job.SOURCE_ADDRESS]), bool(job[Job.CODEC] != Codec.UNCOMPRESSED)
         with self.file.open_metadata_input() as source:
             headers = _read_page_headers(source, start, min(start + int(job[Job.BYTE_COUNT]), self.file.size))
@@ -187,39 +169,6 @@ class ParquetLayout:
                 )
                 if (remaining_size := remaining_size - size) <= min_byte_count:
                     return
-
-    def _build_jobs(self) -> np.ndarray:
-        """Arrow's accessors take microseconds for each chunk, and abort the process if its statistics are corrupt."""
-        footer_bytes, metadata = self.metadata.serialized_size + _TRAILER_BYTES, self.metadata
-        footer = np.frombuffer(self.tail, np.uint8)[-footer_bytes:]
-        shape = metadata.num_row_groups, metadata.num_columns
-        jobs = np.zeros((*shape, len(Job)), np.int64)
-        elements = _read_records(footer, _SCHEMA_ELEMENT, _SCHEMA_FIELDS, 1 + 8 * metadata.num_columns)
-        leaves = elements[(elements[:, 0] != ABSENT) & (elements[:, 2] <= 0)]
-        types, repetitions, _, converted_types, is_signed = leaves.T
-        self._repetitions = repetitions
-        chunks = _read_records(footer, _CHUNK_METADATA, _CHUNK_FIELDS, shape[0] * shape[1])
-        if len(types) != shape[1] or len(chunks) != shape[0] * shape[1]:
-            return jobs
-        chunk_types, *values, self._null_counts = chunks.T.reshape(-1, *shape)
-        codecs, entry_counts, self._uncompressed_sizes, sizes, data_offsets, dictionary_offsets = values
-        starts = np.minimum(np.where(dictionary_offsets > 0, dictionary_offsets, data_offsets), data_offsets)
-        fields = jobs.transpose(2, 0, 1)
-        fields[[Job.SOURCE_ADDRESS, Job.BYTE_COUNT, Job.CODEC, Job.ENTRY_COUNT]] = starts, sizes, codecs, entry_counts
-        fields[Job.PHYSICAL_TYPE], fields[Job.CONVERTED_TYPE] = types, converted_types
-        if len(elements) == 1 + len(leaves):
-            fields[Job.MAX_DEFINITION_LEVEL] = repetitions != _REQUIRED
-            fields[Job.MAX_REPETITION_LEVEL] = repetitions == _REPEATED
-        else:
-            levels = [(column.max_definition_level, column.max_repetition_level) for column in metadata.schema]
-            fields[Job.MAX_DEFINITION_LEVEL], fields[Job.MAX_REPETITION_LEVEL] = np.transpose(levels)
-        # The kernels take an integer's range from its converted type, which writers state beside the logical type.
-        is_unsigned = (converted_types >= _UNSIGNED_TYPES.start) & (converted_types < _UNSIGNED_TYPES.stop)
-        is_supported = (chunk_types == types) & (is_unsigned | (is_signed != 0)) & (repetitions >= _REQUIRED)
-        is_supported &= (codecs == Codec.UNCOMPRESSED) | (codecs == Codec.SNAPPY) | (codecs == Codec.ZSTANDARD)
-        is_supported &= (starts > 0) & (sizes > 0) & (sizes <= self.file.size - starts) & (repetitions <= _REPEATED)
-        fields[Job.IS_SUPPORTED] = is_supported
-        return jobs
 
 
 @dataclass(frozen=True)
@@ -247,19 +196,18 @@ class SpanPages:
     def plan_leaf_jobs(self, leaves: np.ndarray, rows: range) -> np.ndarray:
         """Return the jobs that decode `rows`, by row group and by leaf column."""
         row_groups, start_rows, stop_rows = self._locate_rows(rows)
-        jobs = self.layout.get_jobs()[row_groups[:, None], leaves]
-        jobs[:, :, Job.IS_SUPPORTED] &= self.layout.row_counts.min() >= 0
+        jobs = self.layout.chunks.jobs[row_groups[:, None], leaves]
         jobs[:, :, Job.START_ROW], jobs[:, :, Job.STOP_ROW] = start_rows[:, None], stop_rows[:, None]
         return np.asarray(jobs)
 
     def list_row_counts(self, rows: range) -> np.ndarray:
         """Return the total row count of each row group that has some of `rows`."""
-        return np.asarray(self.layout.row_counts[self._locate_rows(rows)[0]])
+        return np.asarray(self.layout.chunks.row_counts[self._locate_rows(rows)[0]])
 
     def _locate_rows(self, rows: range) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """Return the row groups that have some of `rows`, and the start and the stop of those rows within each."""
         row_groups = np.array(self.row_groups)
-        row_counts = self.layout.row_counts[row_groups]
+        row_counts = self.layout.chunks.row_counts[row_groups]
         first_rows = self.first_row + row_counts.cumsum() - row_counts
         start_rows, stop_rows = np.maximum(rows.start - first_rows, 0), np.minimum(rows.stop - first_rows, row_counts)
         is_used = start_rows < stop_rows
@@ -357,16 +305,6 @@ class SpanPages:
                 yield reader, get_column(batch, self.layout.field_paths, name)
 
 
-def open_parquet_reader(source: pa.NativeFile, **options: object) -> pq.ParquetReader:
-    """`pq.ParquetFile` is avoided because it builds an index of all column names each time it is opened.
-
-    INT96 timestamps are read in microseconds, because nanoseconds overflow outside the years 1677 to 2262.
-    """
-    reader = pq.ParquetReader()
-    reader.open(source, page_checksum_verification=True, coerce_int96_timestamp_unit="us", **options)
-    return reader
-
-
 def _count_batch_bytes(size: float, cell_count: float) -> float:
     """Return the memory for decoding one batch of `cell_count` texts that have `size` bytes, or 0 if it is small."""
     batch_size = size * _TEXT_BATCH_ROW_COUNT / max(cell_count, _TEXT_BATCH_ROW_COUNT)
@@ -378,7 +316,7 @@ def _read_page_headers(source: pa.NativeFile, start: int, stop: int) -> Iterator
     while 0 < start < stop:
         for max_byte_count in _PAGE_HEADER_BYTES:
             content = np.frombuffer(source.read_at(min(max_byte_count, stop - start), start), np.uint8)
-            headers, header_size = _read_struct(content, (), _PAGE_FIELDS, 1)
+            headers, header_size = read_struct(content, (), _PAGE_FIELDS, 1)
             if len(headers):
                 break
         if not len(headers) or headers[0, 1:3].min() < 0:
@@ -392,8 +330,8 @@ def measure_chunks(footer: bytes) -> tuple[int, bool]:
 
     This is much faster than opening the file with Arrow, and takes little memory.
     """
-    sizes = _read_records(
-        np.frombuffer(footer, np.uint8), _CHUNK_METADATA, [(6,)], len(footer) // _MIN_CHUNK_METADATA_BYTES
+    sizes = read_records(
+        np.frombuffer(footer, np.uint8), CHUNK_METADATA, [(6,)], len(footer) // _MIN_CHUNK_METADATA_BYTES
     )
     may_have_large_pages = not len(sizes) or bool(sizes.max() > min(_LARGE_CHUNK_BYTES, _LARGE_NUMERIC_PAGE_BYTES))
     return _PARSED_CHUNK_BYTES * len(sizes), may_have_large_pages
@@ -408,21 +346,5 @@ def find_chunk_ranges(footer: bytes, name: str) -> Iterator[tuple[int, int]]:
     pattern = rb"\x19\x18[\x80-\xff]*[\x00-\x7f]%b(?=\x15)" % re.escape(name.encode())
     for match in re.finditer(pattern, footer, re.IGNORECASE):
         remainder = np.frombuffer(footer, np.uint8, offset=match.end())
-        for size, *offsets in _read_records(remainder, (), [(4,), (6,), (8,)], 1).tolist():
+        for size, *offsets in read_records(remainder, (), [(4,), (6,), (8,)], 1).tolist():
             yield min((offset for offset in offsets if offset > 0), default=0), size
-
-
-def _read_records(
-    footer: np.ndarray, record: tuple[int, ...], fields: Sequence[tuple[int, ...]], max_count: int
-) -> np.ndarray:
-    return _read_struct(footer, record, fields, max_count)[0]
-
-
-def _read_struct(
-    content: np.ndarray, record: tuple[int, ...], fields: Sequence[tuple[int, ...]], max_count: int
-) -> tuple[np.ndarray, int]:
-    """Return the records of the Thrift struct at the start of `content`, and its size in bytes."""
-    paths = np.array([encode_path(*record, *field) for field in fields])
-    records, count = np.empty((max_count, len(fields)), np.int64), np.empty(2, np.int64)
-    call_kernel("read_footer", content, encode_path(*record), paths, np.empty(STACK_SHAPE, np.int64), records, count)
-    return records[: max(count[0], 0)], int(count[1])

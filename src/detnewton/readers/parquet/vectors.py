@@ -92,7 +92,7 @@ class _VectorDecoder:
 
     def _get_required_level(self, name: str) -> int:
         """Return the definition level at which the leaf's parent is present, whether or not the leaf is null."""
-        is_optional = self._pages.layout.is_optional_leaf(self._leaves[name])
+        is_optional = int(self._pages.layout.chunks.is_optional[self._leaves[name]])
         return int(self._jobs[name][0, Job.MAX_DEFINITION_LEVEL]) - is_optional
 
     def _decode_values(self, dtype: np.dtype, list_level: int) -> VectorMatrix | None:
