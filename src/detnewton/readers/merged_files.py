@@ -21,7 +21,7 @@ from detnewton.readers.errors import translate_read_errors
 from detnewton.readers.names import FileFormat
 from detnewton.readers.parquet.kernels.fields import STACK_SHAPE
 from detnewton.readers.parquet.kernels.footer_fields import CHUNK_PATHS, FileColumn
-from detnewton.readers.parquet.pages import open_parquet_reader
+from detnewton.readers.parquet.parsed_footers import open_parquet_reader
 from detnewton.readers.stores.data_file import DataFile, MemoryFile
 from detnewton.readers.stores.hadoop_checksums import attach_checksums
 from detnewton.readers.stores.read_timeouts import release_pages

@@ -31,8 +31,9 @@ from detnewton.readers.csv.table import open_csv, read_text_format, restore_text
 from detnewton.readers.deleted_rows import omit_deleted_rows
 from detnewton.readers.file_context import TEXT_TYPES, FileContext, TextFormat
 from detnewton.readers.names import FileFormat
-from detnewton.readers.parquet.byte_ranges import plan_inputs, read_tail
-from detnewton.readers.parquet.pages import ParquetLayout, SpanPages, open_parquet_reader
+from detnewton.readers.parquet.byte_ranges import measure_footer, plan_inputs, read_tail
+from detnewton.readers.parquet.pages import ParquetLayout, SpanPages
+from detnewton.readers.parquet.parsed_footers import ParsedFooter, find_parsed_footer, open_parquet_reader
 from detnewton.readers.parquet.span_input import SpanInput
 from detnewton.readers.stores.data_file import MemoryFile
 from detnewton.readers.stores.downloads import READ_AHEAD_BYTES, ReadAhead
@@ -237,7 +238,7 @@ def prefetch_footer(file: DataFile) -> DataFile:
 def count_rows(file: DataFile, dialect: CsvDialect) -> int:
     """Return the file's row count, from the footer if the format has one."""
     if file.format is FileFormat.PARQUET and not (file.metadata and file.metadata.deleted_rows):
-        row_count: int = _read_footer(file)[0].metadata.num_rows
+        row_count: int = _read_footer(file)[0].get_reader().metadata.num_rows
         return row_count
     return sum(span.row_count for span in open_stored_table(file, dialect).read_spans([]))
 
@@ -300,7 +301,7 @@ def _read_in_batches(file: DataFile, name: str) -> Iterator[pa.Array | pa.Chunke
     footer, tail = _read_footer(file)
     with file.open_input() if file.is_local else ReadAhead(file, [], tail=tail).open_input() as source:
         reader = open_parquet_reader(
-            source, metadata=footer.metadata, buffer_size=_PROBE_BUFFER_BYTES, pre_buffer=False
+            source, metadata=footer.get_reader().metadata, buffer_size=_PROBE_BUFFER_BYTES, pre_buffer=False
         )
         field_paths = _name_columns(file, reader.schema_arrow).paths
         indexes = _find_leaf_indexes(reader, field_paths)[name]
@@ -308,13 +309,14 @@ def _read_in_batches(file: DataFile, name: str) -> Iterator[pa.Array | pa.Chunke
             yield get_column(batch, field_paths, name)
 
 
-def _read_footer(file: DataFile) -> tuple[pq.ParquetReader, bytes]:
-    """Return a reader of the metadata, and the file's last bytes, which need not be read again."""
-    with pa.BufferReader(tail := read_tail(file)) as source:
-        reader = open_parquet_reader(source)
+def _read_footer(file: DataFile) -> tuple[ParsedFooter, bytes]:
+    """Return the footer, and the file's last bytes, which need not be read again."""
+    tail = read_tail(file)
+    footer = find_parsed_footer(bytes(tail[len(tail) - measure_footer(file, tail) :]), file.size)
+    metadata = footer.get_reader().metadata
     if not isinstance(file, MemoryFile):  # `merge_files` has checked each of its members.
-        check_single_parquet_file(file, tail, reader.metadata)
-    return reader, tail
+        check_single_parquet_file(file, tail, metadata)
+    return footer, tail
 
 
 def _name_columns(file: DataFile, schema: pa.Schema) -> FlatSchema:
@@ -337,7 +339,8 @@ def _find_leaf_indexes(footer: pq.ParquetReader, field_paths: Mapping[str, Field
 
 
 def _open_parquet(file: DataFile) -> TableFile:
-    footer, tail = _read_footer(file)
+    parsed_footer, tail = _read_footer(file)
+    footer = parsed_footer.get_reader()
     metadata, (schema, field_paths, struct_types) = footer.metadata, _name_columns(file, footer.schema_arrow)
     # Arrow silently drops the rows beyond a row group's count.
     group_row_count = sum(metadata.row_group(index).num_rows for index in range(metadata.num_row_groups))
@@ -346,7 +349,7 @@ def _open_parquet(file: DataFile) -> TableFile:
     read_cell_count = _READ_CELL_COUNT if file.has_read_ahead else _DIRECT_READ_CELL_COUNT
     leaf_indexes = _find_leaf_indexes(footer, field_paths)
     mapped_types = struct_types if file.metadata and file.metadata.column_mapping else {}
-    layout = ParquetLayout(file, tail, metadata, leaf_indexes, field_paths)
+    layout = ParquetLayout(file, tail, parsed_footer, leaf_indexes, field_paths)
 
     def read_columns(
         open_input: Callable[[], pa.NativeFile], row_groups: list[int], row_count: int, names: list[str]
