@@ -2,6 +2,8 @@
 
 import contextlib
 import gzip
+import random
+import zlib
 from pathlib import Path
 from typing import NamedTuple
 
@@ -179,7 +181,13 @@ def write_file(case, table, path):
             text = table.to_pandas(integer_object_nulls=True).to_csv(sep=";", decimal=",", index=False)
             path.write_bytes(gzip.compress(text.encode("cp1252"), compresslevel=1, mtime=0))
         case _:
-            pq.write_table(table, path, row_group_size=len(table) // 3 + 1)
+            generator = random.Random(zlib.crc32(f"{sorted(case.items())} {path.name}".encode()))
+            options = {
+                "compression": generator.choice(["snappy", "zstd", "gzip"]),  # Arrow decodes gzip.
+                "data_page_version": generator.choice(["1.0", "2.0"]),
+                "use_dictionary": generator.random() < 0.7,
+            }
+            pq.write_table(table, path, row_group_size=len(table) // 3 + 1, **options)
 
 
 def create_iceberg_table(root, schema, logged_paths):
