@@ -24,6 +24,7 @@ _REQUIRED, _OPTIONAL, _REPEATED = range(3)
 _UNSIGNED_TYPES = range(11, 15)
 """The converted types from UINT_8 to UINT_64."""
 _TRAILER_BYTES = 8
+_MAX_THRIFT_BYTES = 2**31 - 1
 
 
 class ChunkTable(NamedTuple):
@@ -53,8 +54,10 @@ class ParsedFooter:
         """Return a reader of the metadata and the schema, which cannot read rows."""
         with self._lock:
             if self._reader is None:
+                # Arrow's default limit of 100 MB would refuse a long metadata value as corrupt.
+                max_string_bytes = min(max(len(self._footer), 1), _MAX_THRIFT_BYTES)
                 with pa.BufferReader(self._footer) as source:
-                    self._reader = open_parquet_reader(source)
+                    self._reader = open_parquet_reader(source, thrift_string_size_limit=max_string_bytes)
             return self._reader
 
     def get_chunks(self) -> ChunkTable:
