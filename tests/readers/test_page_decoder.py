@@ -79,6 +79,15 @@ def test_wrong_count_in_a_skipped_page_does_not_shift_the_rows(tmp_path):
     assert decode_column(content, jobs) is None
 
 
+def test_invalid_code_in_a_skipped_row_of_a_decoded_page_is_refused(tmp_path):
+    path = tmp_path / "shard.parquet"
+    pq.write_table(pa.table({"x": np.arange(24.0) % 3}), path, compression="none")
+    jobs, content = plan_jobs(path, ["x"], range(8, 16))[:, 0], np.fromfile(path, np.uint8)
+    assert_array_equal(decode_column(content, jobs), np.arange(8, 16) % 3)
+    content[jobs[0, Job.SOURCE_ADDRESS] + jobs[0, Job.BYTE_COUNT] - 1] = 0xFF  # The last four rows get the code 3.
+    assert decode_column(content, jobs) is None
+
+
 @pytest.mark.parametrize("options", [LAYOUTS[0], LAYOUTS[4], LAYOUTS[-1], {"compression": {"float": "gzip"}}])
 def test_loaded_rows_do_not_depend_on_the_decoder(tmp_path, monkeypatch, options):
     pq.write_table(build_table(np.random.default_rng(0), 5000), tmp_path / "shard.parquet", 1200, **options)

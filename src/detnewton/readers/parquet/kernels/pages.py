@@ -266,8 +266,8 @@ def _read_codes(workspace: np.ndarray, is_boolean: bool, count: int, target: int
     reader, codes = get_address(workspace, Region.CODE_READER.value), get_address(workspace, Region.CODES.value)
     if not read_runs(reader, codes, count):
         return False
-    if not target:
-        return True
+    if not target:  # Skipped codes are checked too, because an invalid one shows that the page is corrupt.
+        target = get_address(workspace, Region.DOUBLES.value)
     dictionary, entry_count = get_address(workspace, Region.DICTIONARY.value), workspace[State.DICTIONARY_SIZE.value]
     value_size = get_value_size(value_type)
     if is_boolean:
