@@ -97,6 +97,8 @@ class Transfers:
         """Called whenever bytes arrive on a data connection, or a chunk has been written to one."""
         self.is_open = True
         self.arrived_byte_count = 0
+        self.contact_count = 0
+        """The control connection increments it whenever bytes arrive there."""
         self.sent_byte_count = 0
         self.received_byte_count = 0
         """`sent_byte_count` and `received_byte_count` are those of whole chunks."""
@@ -105,7 +107,7 @@ class Transfers:
         """How many data connections the transfers of this generation can use."""
         self.requirement_changes = ChangeNotifier()
         self.request_times: dict[PayloadId, float] = {}
-        """When each payload that the other end is pulling was first requested."""
+        """When each payload that the other end is pulling was first requested or pushed."""
         self._send_message = send_message
         self._transports: set[asyncio.Transport] = set()
         self._has_chunks = asyncio.Event()
@@ -156,6 +158,7 @@ class Transfers:
         if payload.id.byte_count + sum(item.byte_count for item in self._pushed_ids) > STANDING_CREDIT_BYTES:
             return PayloadOffer(payload.id)
         self._pushed_ids.add(payload.id)
+        self.request_times.setdefault(payload.id, time.monotonic())
         self._queue.add_request(payload, np.ones(payload.id.chunk_count, bool))
         self.require_connections(payload.id.byte_count)
         return PayloadOffer(payload.id, self.generation)
@@ -166,10 +169,9 @@ class Transfers:
 
     def withdraw_payload(self, payload_id: PayloadId) -> None:
         if self._offered_payloads.pop(payload_id, None) is not None:
-            if payload_id in self._pushed_ids or payload_id in self.request_times:
+            if self.request_times.pop(payload_id, None) is not None:
                 self._send_message(PayloadWithdrawn(payload_id))
             self._end_sending(payload_id)
-            self.request_times.pop(payload_id, None)
 
     def announce_delayed_chunks(self) -> None:
         if self._queue.has_unavailable_chunks():
@@ -192,12 +194,14 @@ class Transfers:
         self._queue.remove_request(payload_id)
         self._pushed_ids.discard(payload_id)
 
-    async def _send_chunks(self, websocket: WebSocket) -> None:
+    async def _send_chunks(self, websocket: WebSocket, generation: int) -> None:
+        """A connection of an earlier generation must take no chunk, because nobody would request that again."""
         with contextlib.suppress(OSError, RuntimeError):  # uvloop raises RuntimeError for a closed transport.
-            while True:
-                while (item := self._queue.take_chunk()) is None:
+            while generation == self.generation:
+                if (item := self._queue.take_chunk()) is None:
                     self._has_chunks.clear()
                     await self._has_chunks.wait()
+                    continue
                 payload, index = item
                 frame = encode_value(
                     PayloadChunk(payload.id, index, payload.id in self._pushed_ids, payload.read_chunk(index))
@@ -267,7 +271,7 @@ class Transfers:
         try:
             observe_arrivals(transport, self._record_arrival)
             _configure_socket(transport)
-            await run_until_first_exit(self._send_chunks(websocket), self._receive_chunks(websocket))
+            await run_until_first_exit(self._send_chunks(websocket, generation), self._receive_chunks(websocket))
         finally:
             if generation == self.generation:
                 self.reset_connections()
