@@ -48,7 +48,7 @@ def is_settled(draft: StateDraft, retrain: Retrain, attempt: Attempt, files: Fil
     is_scored = not retrain.request.publish and retrain.request.settings.holdout_fraction > 0
     if is_scored and attempt.files.table_version != files.table_version:
         return False  # A compaction may have changed the held-out rows, on which candidates are compared.
-    if not set(attempt.reserved_columns).issuperset(list_reserved_columns(draft, retrain)):
+    if not set(attempt.reserved_columns).issuperset(list_reserved_columns(draft.state, draft.config, retrain.request)):
         return False  # Its model may have a later label as a feature.
     return attempt.state is not RetrainState.FAILED
 
@@ -89,7 +89,7 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
     if refusal := describe_site_loss(draft.state, request):  # The site was suspended after the admission.
         _supersede_attempt(draft, retrain, f"superseded by the snapshot's published model: {refusal}")
         return
-    reserved_columns = list_reserved_columns(draft, retrain)
+    reserved_columns = list_reserved_columns(draft.state, draft.config, retrain.request)
     draft.update_attempt(retrain.id, files=listing, reserved_columns=reserved_columns, reason="queued")
     if result and not result.shard_errors:
         is_changed = listing.omit_table_versions() != (result.files and result.files.omit_table_versions())

@@ -4,8 +4,9 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from detnewton.config.deployment import DeploymentConfig
 from detnewton.control.draft import StateDraft
-from detnewton.control.state import Retrain
+from detnewton.control.state import ClusterState, TrainingRequest
 from detnewton.formats.reports import RESERVED_FEATURES_PREFIX, Outcome
 from detnewton.model import Model
 from detnewton.model.encoding import list_id_columns
@@ -18,10 +19,10 @@ def reserve_labels(draft: StateDraft, labels: Iterable[str | None]) -> None:
         draft.update_cluster(reserved_labels=stored | added)
 
 
-def list_reserved_columns(draft: StateDraft, retrain: Retrain) -> tuple[str, ...]:
-    label = retrain.request.settings.label
-    configured = draft.config.list_implied_columns(retrain.request.model, label)
-    return tuple(sorted(configured.union(draft.state.reserved_labels.values()) - {label}))
+def list_reserved_columns(state: ClusterState, config: DeploymentConfig, request: TrainingRequest) -> tuple[str, ...]:
+    label = request.settings.label
+    configured = config.list_implied_columns(request.model, label)
+    return tuple(sorted(configured.union(state.reserved_labels.values()) - {label}))
 
 
 def report_omitted_columns(outcome: Outcome, served: Model, implied_columns: Iterable[str]) -> Outcome:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import contextvars
+import threading
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -178,3 +179,26 @@ async def test_outage_after_the_seal_delays_no_publication(cluster, monkeypatch)
     monkeypatch.setattr(snapshots, "list_snapshot_files", Mock(side_effect=DataUnavailableError("injected outage")))
     await wait_until_async(lambda: term.saved_state.retrains[retrain_id].is_finished)
     assert term.state.retrains[retrain_id].attempt.state is RetrainState.PUBLISHED
+
+
+async def test_workers_hear_of_a_marked_snapshot_before_it_is_listed(cluster, monkeypatch):
+    monkeypatch.setattr(listing, "MIN_ANNOUNCED_FILE_COUNT", 2)
+    await publish_window(cluster, 2, [2, 1, 0])
+    await wait_until_async(lambda: not cluster.leader._runners)
+    announced_names, is_announced, set_preload = [], threading.Event(), cluster.leader.hub.set_preload
+
+    def record_preload(preload):
+        set_preload(preload)
+        if preload:
+            announced_names.extend(preload.snapshots)
+            is_announced.set()
+
+    def list_after_announcement(location, snapshot):
+        assert snapshot != "hour-3" or is_announced.wait(60)
+        return list_snapshot_files(location, snapshot)
+
+    monkeypatch.setattr(cluster.leader.hub, "set_preload", record_preload)
+    monkeypatch.setattr(snapshots, "list_snapshot_files", list_after_announcement)
+    await submit_snapshot(cluster.leader.term, None, "hour-9")  # It has no marker.
+    await publish_window(cluster, 3, [3, 2, 1])
+    assert announced_names == ["hour-3"]

@@ -4,7 +4,7 @@ import asyncio
 import math
 import os
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from functools import partial
 from itertools import filterfalse
 from typing import NamedTuple
@@ -45,6 +45,8 @@ from detnewton.storage.log.version_log import VersionLog
 from detnewton.validation.ledger import ValidationResult, compute_snapshot_key
 
 MAX_CAUSE_LENGTH = 500
+MIN_ANNOUNCED_FILE_COUNT = 1000
+"""From this size of a model's last snapshot, a seal takes long enough for the workers to start before it."""
 SLOW_LISTING_SECONDS = 5.0
 """A listing that takes longer delays its retrain, which then yields to a queued one."""
 LISTING_TIMEOUT_SECONDS = 120.0
@@ -131,6 +133,8 @@ class WindowLister:
 
     def __init__(self, config: DeploymentConfig, log: VersionLog) -> None:
         self.durations = ListingDurations()
+        self.on_announcement: Callable[[TrainingRequest], None] = lambda request: None
+        """Receives a new request whose large snapshot has its marker, while that snapshot is being sealed."""
         self.codec = SealCodec(config.snapshots)
         self._config = config
         self._pending_count, self._failure_time = 0, -math.inf
@@ -213,6 +217,16 @@ class WindowLister:
         config, spec = self._config.snapshots, replace(build_spec(request), suspended_sites=state.suspended_sites)
         model = ModelRecord() if config.independent_windows else state.get_model(request.model)
         markers = self._list_markers(state)
+        loop, last_file_count = (
+            asyncio.get_running_loop(),
+            self._catalogs.count_newest_files((spec.model, spec.publish)),
+        )
+
+        def announce_snapshot(name: str) -> None:
+            """The listing's thread calls this."""
+            if trusts_cache and name == spec.snapshot and last_file_count >= MIN_ANNOUNCED_FILE_COUNT:
+                loop.call_soon_threadsafe(self.on_announcement, request)
+
         judge = partial(find_verdict, model, verdicts, spec.settings)
         timeout_seconds = self.durations.compute_timeout(spec, trusts_cache, LISTING_TIMEOUT_SECONDS)
         listing: WindowListing
@@ -226,7 +240,7 @@ class WindowLister:
                 location = create_location(config, (markers | {marker}) - {""}, spec.suspended_sites)
                 try:
                     arguments = config, spec, marker, judge, cached, trusts_cache, markers, table_version, request.files
-                    list_files = partial(list_window, *arguments, list(model.snapshots))
+                    list_files = partial(list_window, *arguments, list(model.snapshots), announce_snapshot)
                     listing = await run_in_daemon_thread(self.durations.measure_listing, spec, trusts_cache, list_files)
                 except IncompleteSnapshotError as error:
                     if path := await run_in_daemon_thread(_find_absent_root, location):

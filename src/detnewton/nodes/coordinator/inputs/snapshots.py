@@ -4,7 +4,7 @@ import hashlib
 import math
 import re
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import islice
@@ -117,10 +117,12 @@ class SnapshotInspector:
         other_markers: frozenset[str] = frozenset(),
         pattern: str = "",
         suspended_sites: tuple[str, ...] = (),
+        on_marker: Callable[[str], None] = lambda name: None,
     ) -> None:
         """A snapshot must have the file `marker`, unless that is empty.
 
         A `known` snapshot is not built again if it is unchanged.
+        `on_marker` receives the name of each marked snapshot, before it is listed.
         """
         self.location = create_location(config, (other_markers | {marker}) - {""}, suspended_sites)
         self._config = replace(
@@ -131,6 +133,7 @@ class SnapshotInspector:
         self._listings: dict[str, _FileListing] = {}
         self._known = known
         self._pattern = pattern
+        self._on_marker = on_marker
 
     def inspect_snapshot(
         self,
@@ -155,6 +158,8 @@ class SnapshotInspector:
         is_marked = self.has_marker(name)
         if self._marker and not is_marked:
             raise IncompleteSnapshotError(f"snapshot {name!r} has no {self._marker} file yet")
+        if is_marked:
+            self._on_marker(name)
         manifest_files = {} if sent_manifest else self._read_manifest_files(name)
         # A site's manifest says nothing about another site's shards.
         has_whole_manifest = sent_manifest or len(manifest_files) == len(self.location.get_snapshot_uris(name))

@@ -86,10 +86,12 @@ def list_window(
     table_version: str | None = None,
     named_paths: Sequence[str] = (),
     recorded_names: Sequence[str] = (),
+    on_marker: Callable[[str], None] = lambda name: None,
 ) -> WindowListing:
     """List the newest snapshot, and the older ones.
 
     With `trusts_cache`, the older ones in a large `cached_snapshots` are not listed while their markers are unchanged.
+    `on_marker` is called as by `SnapshotInspector`.
     A table's older partitions take their spelling from the model's `recorded_names`.
     Raise `DataUnavailableError` that says what is missing, or `InputError` for an invalid layout or manifest.
     """
@@ -108,6 +110,7 @@ def list_window(
         other_markers,
         pattern,
         spec.suspended_sites,
+        on_marker,
     )
     named = resolve_named_files(config, inspector.location, spec, named_paths) if named_paths else None
     unlisted: dict[str, str] = {}
@@ -288,6 +291,10 @@ class CatalogCache:
 
     def has_listing(self, target: tuple[str, bool]) -> bool:
         return target in self._listings
+
+    def count_newest_files(self, target: tuple[str, bool]) -> int:
+        """Return the file count of the target's last newest snapshot, or 0 if it has had none."""
+        return len(self._listings[target][1].snapshots[0].file_columns.paths) if target in self._listings else 0
 
     def get_snapshots(self, spec: RetrainSpec, marker: str) -> dict[str, SnapshotManifest]:
         """Return the most recent listing of each snapshot that was inspected as `spec` would inspect it."""

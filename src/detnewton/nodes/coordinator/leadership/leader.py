@@ -14,12 +14,13 @@ import msgspec
 from detnewton.api import WorkerStatus
 from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.concurrency.tasks import run_until_first_exit, start_task, wait_for_first
-from detnewton.config.deployment import DeploymentConfig
+from detnewton.config.deployment import DeploymentConfig, reserve_columns
 from detnewton.control.commands import AbandonAttempt, FailAttempt, RetryAttempt
 from detnewton.control.documents import StateDecoder
 from detnewton.control.errors import LowerCoverageError, StaleRoundError
+from detnewton.control.labels import list_reserved_columns
 from detnewton.control.planning import Observations, list_partial_retrains, list_queue
-from detnewton.control.state import ClusterState, Retrain
+from detnewton.control.state import ClusterState, Retrain, TrainingRequest
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import encode_value
 from detnewton.formats.reports import Outcome, Progress, RetrainState
@@ -120,6 +121,8 @@ class Leader:
         """By retrain id."""
         self._drivers = Drivers(self.hub, config.timing, metrics.record_rejection, metrics.record_root_read)
         self._attempt_ends = ChangeNotifier()
+        self._announcement: Preload | None = None
+        """The last one of `_announce_request`. A snapshot is listed repeatedly while its retrain waits."""
         self._early_departures: list[ConnectedWorker] | None = None
         """While a term reads its state: the workers that have disconnected since the election."""
 
@@ -211,6 +214,7 @@ class Leader:
             await self._consensus.read_membership()
             state = await load_state(self._consensus.store, log, leadership.fence, self._config, self.decoder)
             term = LeaderTerm(leadership, log, state, self._config, self._metrics, self.peer_clocks)
+            term.lister.on_announcement = partial(self._announce_request, term)
             self.expected_workers = ExpectedWorkers(self.hub, term)
             await term.execute_plan()
             for worker in self._early_departures:
@@ -268,6 +272,16 @@ class Leader:
                 settings = self._config.training.get_data_settings()
                 self.hub.set_preload(Preload([snapshot], settings) if snapshot else None)
             await wait_for_first(ended.wait(), _wait_for_change(term, attrgetter("preloaded_snapshot"), snapshot))
+
+    def _announce_request(self, term: LeaderTerm, request: TrainingRequest) -> None:
+        """Let idle workers load their own files of the request's snapshot while the leader seals and plans it."""
+        if term is not self.term or self._runners or term.state.list_running() or term.state.preloaded_snapshot:
+            return
+        reserved_columns = set(list_reserved_columns(term.state, self._config, request))
+        settings = reserve_columns(request.settings, reserved_columns).get_data_settings()
+        if (preload := Preload([request.snapshot.name], settings)) != self._announcement:
+            self._announcement = preload
+            self.hub.set_preload(preload)
 
     async def _watch_partial_retrains(self, term: LeaderTerm) -> None:
         """Each has a probe of its own, so one whose data stays absent delays no other's follow-up."""
