@@ -3,13 +3,17 @@
 import asyncio
 import errno
 import random
+import shutil
 from unittest.mock import Mock
 
 import pytest
 from msgspec import structs
+from msgspec.structs import replace
 
-from detnewton.datasets.fingerprint import FileHashes
+from detnewton.datasets.fingerprint import FileHashes, hash_file
 from detnewton.datasets.listing import DataLocation, compute_change_digest, compute_site_digests, list_snapshot_files
+from detnewton.datasets.snapshots import find_files
+from detnewton.formats.fingerprints import combine_fingerprints
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
 from detnewton.nodes.transport.frames import Preload
@@ -357,6 +361,21 @@ async def test_shard_is_loaded_before_its_allocation(start_worker, tmp_path, pat
     leader.allocate_files()
     assert [task.key in cached_keys for task in leader.tasks] == [True]
     await leader.run_round(new_paths)
+    assert set(reads.counts.values()) == {1}
+
+
+async def test_pool_worker_with_its_own_disk_reads_a_preloaded_file_once(start_worker, tmp_path, reads):
+    paths = write_shards(tmp_path / "hour-0", shard_count=16, row_count=2000)
+    for path in paths[1:]:
+        shutil.copyfile(paths[0], path)  # All splits then have one `fingerprint_digest`.
+    leader = start_worker(is_private=True)
+    leader.worker.handle_preload(Preload(["hour-0"], DataSettings()))
+    await wait_until_async(lambda: any(reads.counts.values()))
+    inventory = await leader.assign_window("hour-0")
+    fingerprint = hash_file(find_files(str(tmp_path))[0]).fingerprint
+    splits = [Split(replace(file, fingerprint=fingerprint)) for file in inventory.file_inventories[0].files]
+    leader.allocate_splits(dict(enumerate(splits)), fingerprint_digest=combine_fingerprints([fingerprint]))
+    await leader.run_round(paths)
     assert set(reads.counts.values()) == {1}
 
 

@@ -177,11 +177,12 @@ class WorkerService:
             self._refresh = None
             for name in anchors:
                 hosts[name].renewal_anchor = None
-        if self._resources.storage.identity.shard is None:
-            await run_in_daemon_thread(self._pipeline.prepare_headroom)
-        elif self._preload is not None:
+        storage = self._resources.storage
+        if self._preload is not None and (storage.identity.shard is not None or storage.is_private):
             self._release_ended_slots()
             await self._get_slot(_PRELOAD_SLOT).preload_window(self._preload)
+        elif storage.identity.shard is None:
+            await run_in_daemon_thread(self._pipeline.prepare_headroom)
         await self._wait_for_change()
 
     def _stop_refresh(self) -> None:

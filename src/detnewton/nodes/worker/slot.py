@@ -143,7 +143,7 @@ class WorkerSlot:
         self._pipeline.close_slot(self._name)
         file_count = len(host.listing.snapshots[snapshots[0]].files or ())
         logger.info("preloading", extra={"snapshot": snapshots[0], "file_count": file_count})
-        if self._storage.is_private:
+        if self._storage.is_private and self._storage.identity.is_designated:
             while host.list_preloading_files():
                 await asyncio.sleep(_FINGERPRINT_POLL_SECONDS)
             fingerprints = self._resources.fingerprints
