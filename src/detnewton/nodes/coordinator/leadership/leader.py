@@ -214,8 +214,8 @@ class Leader:
             await self._consensus.read_membership()
             state = await load_state(self._consensus.store, log, leadership.fence, self._config, self.decoder)
             term = LeaderTerm(leadership, log, state, self._config, self._metrics, self.peer_clocks)
-            term.lister.on_announcement = partial(self._announce_request, term)
             self.expected_workers = ExpectedWorkers(self.hub, term)
+            term.lister.on_announcement = partial(self._announce_request, term)
             await term.execute_plan()
             for worker in self._early_departures:
                 self.expected_workers.record_disconnect(worker)

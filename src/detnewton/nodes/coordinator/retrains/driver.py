@@ -79,7 +79,7 @@ class MachineDriver:
         self.progress: Progress | None = None
         self._decision: CloseRound | Finish | None = None
         self.has_decision = asyncio.Event()
-        self.has_sent_request = asyncio.Event()
+        self.has_started_round = asyncio.Event()
         self._hub = hub
         self._planner = planner
         self._timing = timing
@@ -200,7 +200,7 @@ class MachineDriver:
                                 await asyncio.sleep(0)
                     case Broadcast(request, reference_blob):
                         self._hub.set_request(replace(request, slot=self._planner.slot), reference_blob)
-                        self.has_sent_request.set()
+                        self.has_started_round.set()
                     case Reply(replies):
                         self._send_replies(replies)
                     case Measure():
@@ -213,6 +213,7 @@ class MachineDriver:
                         self._listing_checks.put_nowait(is_current)
                     case _:
                         self._decision = instruction
+                        self.has_started_round.set()
                         self.has_decision.set()
             await wait_for_event(self._wakeup, self.timer_seconds)
 

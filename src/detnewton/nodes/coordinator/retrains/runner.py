@@ -267,12 +267,12 @@ class RetrainRunner:
         except Exception as error:
             self._error = error
         finally:
-            if self._seal and not self._driver.has_sent_request.is_set():
+            if self._seal and not self._driver.has_started_round.is_set():
                 self._seal.cancel()
 
     async def _encode_seal(self, listing: WindowListing) -> EncodedSeal:
         """Encode the seal while the workers load their rows, and not while they wait for the plan."""
-        await self._driver.has_sent_request.wait()
+        await self._driver.has_started_round.wait()
         return await run_in_daemon_thread(self._term.lister.codec.encode_seal, listing)
 
     async def _resume_silence(self) -> None:
