@@ -57,7 +57,7 @@ def test_dated_snapshot_has_its_declared_time_in_a_window():
     state = register_files(ClusterState(), older.name, time=older.time, file_keys=("key",))
     state = replace(state, models={"default": ModelRecord(snapshots={older.name: SnapshotRecord(time=older.time)})})
     newest = SnapshotId("1970-01-02", LogicalTime("", 29 * 3600))
-    listing = mock.Mock(snapshots=[mock.Mock(catalog=mock.Mock(snapshot=item.name)) for item in (newest, older)])
+    listing = mock.Mock(snapshots=[mock.Mock(snapshot=item.name) for item in (newest, older)])
     request = TrainingRequest(snapshot=newest, settings=TrainingSettings(), pattern=pattern)
     assert identify_snapshots(state, request, listing) == [newest, older]
 

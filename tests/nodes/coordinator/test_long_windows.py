@@ -138,6 +138,8 @@ async def test_new_leader_neither_lists_nor_plans_unchanged_snapshots(cluster, m
 
 
 async def test_new_leader_lists_a_window_that_was_sealed_under_other_settings(cluster, monkeypatch):
+    # The new leader's listing after the publication would otherwise fill its cache, if it precedes the next request.
+    monkeypatch.setattr(correction_watch, "_list_files", AsyncMock(return_value=None))
     leader = cluster.leader
     await publish_window(cluster, 2, [2, 1, 0])
     config = leader.term.config
