@@ -82,7 +82,7 @@ class MachineDriver:
         self.progress: Progress | None = None
         self._decision: CloseRound | Finish | None = None
         self.has_decision = asyncio.Event()
-        self.has_sent_request = asyncio.Event()
+        self.has_started_round = asyncio.Event()
         self._hub = hub
         self._planner = planner
         self._timing = timing
@@ -206,7 +206,7 @@ class MachineDriver:
                             fields = {"retrain": request.tag.retrain_id, "reason": profile_reason}
                             logger.info("profiling the columns", extra=fields)
                         self._hub.set_request(replace(request, slot=self._planner.slot), reference_blob)
-                        self.has_sent_request.set()
+                        self.has_started_round.set()
                     case Reply(replies):
                         self._send_replies(replies)
                     case Measure():
@@ -219,6 +219,7 @@ class MachineDriver:
                         self._listing_checks.put_nowait(is_current)
                     case _:
                         self._decision = instruction
+                        self.has_started_round.set()
                         self.has_decision.set()
             await wait_for_event(self._wakeup, self.timer_seconds)
 
