@@ -26,6 +26,7 @@ class Round:
         is_renewal: bool,
         thread_count: int,
         holds_rows: bool,
+        is_encoding_reused: bool = False,
     ) -> None:
         self.parent = parent
         self.reopen_count = reopen_count
@@ -37,6 +38,7 @@ class Round:
         id_files = {digest: parent.vectors[digest] for digest in list_id_digests(self.draft.corrections)}
         request = replace(request, vectors=request.vectors | id_files)
         columns = Columns(tuple(self.state.feature_names), self.draft.encoding, self.draft.corrections)
+        columns = replace(columns, is_provisional=is_encoding_reused and self.state.round_count == 0)
         request = replace(request, columns=encode_value(columns), holds_rows=holds_rows)
         request = replace(request, vector_byte_count=sum(map(len, request.vectors.values())) or UNSET)
         self.collector = Collector(request, self.optimizer.task, len(is_included), thread_count)

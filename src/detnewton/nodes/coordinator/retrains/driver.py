@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import logging
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -54,6 +55,8 @@ _COMMIT_SECONDS = 2.0
 _ALLOCATIONS_PER_YIELD = 200
 _MEASURING_THREAD_COUNT = 8
 
+logger = logging.getLogger(__name__)
+
 _EXECUTOR = ThreadPoolExecutor(1, "retrain")
 """Concurrent machines share a placement, and consecutive ones a planner, so their calls must not overlap."""
 
@@ -79,7 +82,7 @@ class MachineDriver:
         self.progress: Progress | None = None
         self._decision: CloseRound | Finish | None = None
         self.has_decision = asyncio.Event()
-        self.has_sent_request = asyncio.Event()
+        self.has_started_round = asyncio.Event()
         self._hub = hub
         self._planner = planner
         self._timing = timing
@@ -198,9 +201,12 @@ class MachineDriver:
                             self._hub.send_allocation(replace(allocation, slot=self._planner.slot))
                             if count % _ALLOCATIONS_PER_YIELD == 0:
                                 await asyncio.sleep(0)
-                    case Broadcast(request, reference_blob):
+                    case Broadcast(request, reference_blob, profile_reason):
+                        if profile_reason:
+                            fields = {"retrain": request.tag.retrain_id, "reason": profile_reason}
+                            logger.info("profiling the columns", extra=fields)
                         self._hub.set_request(replace(request, slot=self._planner.slot), reference_blob)
-                        self.has_sent_request.set()
+                        self.has_started_round.set()
                     case Reply(replies):
                         self._send_replies(replies)
                     case Measure():
@@ -213,6 +219,7 @@ class MachineDriver:
                         self._listing_checks.put_nowait(is_current)
                     case _:
                         self._decision = instruction
+                        self.has_started_round.set()
                         self.has_decision.set()
             await wait_for_event(self._wakeup, self.timer_seconds)
 
