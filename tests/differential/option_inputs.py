@@ -2,6 +2,8 @@
 
 import contextlib
 import gzip
+import random
+import zlib
 from pathlib import Path
 from typing import NamedTuple
 
@@ -124,6 +126,17 @@ def generate_files(case, seed):
     return files
 
 
+def divide_file(file, part_count=24):
+    """Return Parquet files with the same rows, which belong to the same shard."""
+    parts = np.array_split(np.arange(len(file.rows)), part_count)
+    directory = file.path.removesuffix(".parquet")
+    separator = "-" if "/" in directory else "/"
+    return [
+        DataFile(file.hour, f"{directory}{separator}{index:02}.parquet", file.rows.iloc[rows].reset_index(drop=True))
+        for index, rows in enumerate(parts)
+    ]
+
+
 def build_spark_vectors(length, indices, values):
     """Return sparse vectors from the matrices `indices` and `values`, which have one row for each vector."""
     row_count, element_count = values.shape
@@ -179,7 +192,13 @@ def write_file(case, table, path):
             text = table.to_pandas(integer_object_nulls=True).to_csv(sep=";", decimal=",", index=False)
             path.write_bytes(gzip.compress(text.encode("cp1252"), compresslevel=1, mtime=0))
         case _:
-            pq.write_table(table, path, row_group_size=len(table) // 3 + 1)
+            generator = random.Random(zlib.crc32(f"{sorted(case.items())} {path.name}".encode()))
+            options = {
+                "compression": generator.choice(["snappy", "zstd", "gzip"]),  # Arrow decodes gzip.
+                "data_page_version": generator.choice(["1.0", "2.0"]),
+                "use_dictionary": generator.random() < 0.7,
+            }
+            pq.write_table(table, path, row_group_size=len(table) // 3 + 1, **options)
 
 
 def create_iceberg_table(root, schema, logged_paths):
