@@ -14,6 +14,7 @@ from detnewton.id_optimizer.task import build_id_task
 from detnewton.id_optimizer.update import apply_id_round
 from detnewton.id_optimizer.worker_step import IdWorkerStep
 from detnewton.nodes.relay.site_sum import AnswerGroup, SiteSum, WorkerAnswer, combine_answers
+from detnewton.numerics.ids.sparse_vectors import SparseSum, add_partial_sum, add_sparse_sums
 from detnewton.optimizer.responses import RoundInputs
 from detnewton.training.retrain.collector import Collector
 from detnewton.training.retrain.messages import Part, Submission
@@ -112,6 +113,18 @@ def test_error_bounds_the_rounding_of_partial_sums(rounds):
         assert distance + math.fsum(term.error for term in terms) <= total.error * (1 + 1e-9)
 
 
+@pytest.mark.parametrize("scale", [1e-44, 1e-38, 1.0, 1e30])
+@pytest.mark.parametrize("spread", [1, 20])
+def test_partial_sum_with_its_remainder_is_exact(scale, spread):
+    generator = np.random.default_rng(0)
+    terms = scale * generator.choice([-1, 0, 1], (13, 10_000)) * np.exp2(generator.uniform(0, spread, (13, 10_000)))
+    parts, restored = [(SparseSum.from_array(term), None) for term in terms], np.zeros(10_000)
+    rounded, remainder = add_sparse_sums(parts, keeps_remainder=True)
+    add_partial_sum((rounded, remainder), restored)
+    assert restored.tolist() == list(map(math.fsum, np.float32(terms).T.tolist()))
+    assert spread > 1 or len(remainder.residual.values) < 0.01 * len(rounded.values)
+
+
 def test_single_partial_sum_is_recorded_without_remainders(rounds):
     partial_sum = add_id_sums([answer.id_sums for answer in rounds[1][2]], is_partial=True)
     assert partial_sum.remainders and "remainders" not in decode_plain(encode_value(add_id_sums([partial_sum])))
@@ -125,6 +138,7 @@ def test_remainders_of_another_shape_are_malformed(rounds):
     for remainders in (
         SumRemainders(sparse[1:], dense),
         SumRemainders([sparse[1], sparse[0], *sparse[2:]], dense),
+        SumRemainders([replace(sparse[0], codes=sparse[0].codes[1:]), *sparse[1:]], dense),
         SumRemainders(sparse, dense[:-1]),
         SumRemainders(sparse, [dense[0][1:], *dense[1:]]),
         SumRemainders(sparse, [dense[0] * np.nan, *dense[1:]]),

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import islice
+from itertools import islice, zip_longest
 from typing import TypeVar
 
 import msgspec
@@ -16,7 +16,10 @@ from detnewton.id_optimizer.task import IdTask
 from detnewton.numerics.ids.key_counts import KeyCounts, merge_key_counts
 from detnewton.numerics.ids.sparse_vectors import (
     ParentVotes,
+    PartialSparseSum,
+    SparseRemainder,
     SparseSum,
+    add_partial_sum,
     add_sparse_sums,
     merge_parent_votes,
     round_sparse_total,
@@ -35,7 +38,7 @@ _MAX_PENDING_BYTES = 16 << 20
 class SumRemainders(msgspec.Struct, frozen=True, eq=False):
     """What rounding has dropped from `IdSums.list_sparse_sums` and `IdSums.list_dense_sums`."""
 
-    sparse: list[SparseSum]
+    sparse: list[SparseRemainder]
     dense: list[np.ndarray]
 
 
@@ -74,7 +77,8 @@ class IdSums(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     def count_bytes(self) -> int:
         """Return the size of the arrays."""
         remainders = self.remainders or SumRemainders([], [])
-        sums = [*self.list_sparse_sums(), *remainders.sparse, *(item.surpluses for item in self.votes)]
+        sums = [*self.list_sparse_sums(), *(item.surpluses for item in self.votes)]
+        sums += [item.residual for item in remainders.sparse]
         return (
             sum(len(item.bitmap) + item.values.nbytes for item in sums)
             + sum(len(item.parents) for item in self.votes)
@@ -83,6 +87,7 @@ class IdSums(msgspec.Struct, frozen=True, kw_only=True, eq=False):
             + sum(item.modes.entries.nbytes + item.term_sums.nbytes for item in self.field_sums.values())
             + self.coarse_hessian.nbytes
             + self.dense_hessian.nbytes
+            + sum(len(item.codes) for item in remainders.sparse)
             + sum(array.nbytes for array in remainders.dense)
         )
 
@@ -104,7 +109,10 @@ class IdSums(msgspec.Struct, frozen=True, kw_only=True, eq=False):
         if self.remainders:
             if len(self.remainders.dense) != len(dense_sums := self.list_dense_sums()):
                 return False
-            expected_sums.append((self.remainders.sparse, [item.length for item in self.list_sparse_sums()]))
+            if len(self.remainders.sparse) != len(sparse_sums := self.list_sparse_sums()):
+                return False
+            if not all(map(SparseRemainder.is_well_formed, self.remainders.sparse, sparse_sums)):
+                return False
             expected_arrays += zip(self.remainders.dense, map(len, dense_sums), strict=True)
         return (
             len(self.key_counts) == (0 if task.layout else task.field_count)
@@ -142,7 +150,7 @@ def add_id_sums(parts: Sequence[IdSums], thread_count: int = 1, *, is_partial: b
     sparse_sums = add_lists(partial(add_sparse_sums, keeps_remainder=is_partial), list(map(_list_sparse_terms, parts)))
     dense_terms = [part.list_dense_sums() for part in parts] + [p.remainders.dense for p in parts if p.remainders]
     dense_sums = list(map(sum_with_remainder, zip(*dense_terms, strict=True)))
-    remainders = SumRemainders([terms[-1] for terms in sparse_sums], [terms[-1] for terms in dense_sums])
+    remainders = SumRemainders([item for _, item in sparse_sums if item], [terms[-1] for terms in dense_sums])
     head_gradient, coarse_hessian, dense_hessian = (terms[0] for terms in dense_sums)
     rounded_sums = (terms[0] for terms in sparse_sums)
     gradients, curvatures = (list(islice(rounded_sums, len(s))) for s in (parts[0].gradients, parts[0].curvatures))
@@ -198,7 +206,7 @@ class IdSumAccumulator:
             return add_id_sums(parts, self._thread_count, is_partial=is_partial) if parts else None
         self._add_pending_parts()
 
-        def round_total(index: int) -> list[SparseSum]:
+        def round_total(index: int) -> PartialSparseSum:
             total, self._totals[index] = self._totals[index], np.zeros(0)
             return round_sparse_total(total, self._errors[index], keeps_remainder=is_partial)
 
@@ -213,7 +221,9 @@ class IdSumAccumulator:
         )
         if not total.remainders:
             return total
-        return replace(total, remainders=SumRemainders([terms[1] for terms in sparse_sums], total.remainders.dense))
+        return replace(
+            total, remainders=SumRemainders([item for _, item in sparse_sums if item], total.remainders.dense)
+        )
 
     def _take_pending_parts(self) -> list[IdSums]:
         return [self._pending_parts.pop(key) for key in sorted(self._pending_parts)]
@@ -232,9 +242,7 @@ class IdSumAccumulator:
 
         def add_terms(index: int) -> None:
             for terms in part_terms:
-                for term in terms[index]:
-                    term.add_to_array(self._totals[index])
-                self._errors[index] += terms[index][-1].error
+                self._errors[index] += add_partial_sum(terms[index], self._totals[index])
 
         self._map_sparse_sums(add_terms)
         other_sums = [*([self._other_sums] if self._other_sums else []), *map(_remove_sparse_sums, parts)]
@@ -246,6 +254,6 @@ def _remove_sparse_sums(sums: IdSums) -> IdSums:
     return replace(sums, gradients=[], curvatures=[], regression_sums=[], remainders=remainders)
 
 
-def _list_sparse_terms(sums: IdSums) -> list[tuple[SparseSum, ...]]:
+def _list_sparse_terms(sums: IdSums) -> list[PartialSparseSum]:
     """Return each of `sums.list_sparse_sums`, with its remainder if it has one."""
-    return list(zip(sums.list_sparse_sums(), *([sums.remainders.sparse] if sums.remainders else []), strict=True))
+    return list(zip_longest(sums.list_sparse_sums(), sums.remainders.sparse if sums.remainders else []))

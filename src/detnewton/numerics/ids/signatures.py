@@ -45,6 +45,8 @@ ID_KERNELS = {
         "move_point": "f1 d1 d0 d0 f1",
         "pack_sparse": "d1 L1 f1 d1",
         "add_sparse": "L1 f1 d1",
+        "pack_remainders": "L1 f1 I1 d1 d1 B1",
+        "add_remainders": "L1 I1 d1 B1 d1",
         "merge_votes": "l1 i1 d1 i1 d1",
     },
     "numerics.ids.hash_kernels": {"hash_texts": "B1 l1 l1 L1 ?1", "hash_integers": "L1 l0 L1"},

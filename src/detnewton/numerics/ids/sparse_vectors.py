@@ -2,13 +2,15 @@
 
 import math
 from collections.abc import Sequence
-from itertools import chain
 from typing import Self
 
 import msgspec
 import numpy as np
 
 from detnewton.numerics.native import call_kernel
+
+_REMAINDER_UNITS = np.ldexp(1.0, np.maximum(np.arange(256), 1) - 157)
+"""By float32 exponent: 1/128 of the distance between two values. A rounding error is at most 64 of these."""
 
 
 class SparseSum(msgspec.Struct, frozen=True, eq=False, array_like=True):
@@ -52,24 +54,52 @@ class SparseSum(msgspec.Struct, frozen=True, eq=False, array_like=True):
         )
 
 
-def add_sparse_sums(parts: Sequence[Sequence[SparseSum]], *, keeps_remainder: bool) -> list[SparseSum]:
-    """Each part, and the result, is a rounded sum and optionally its remainder, whose `error` is that of the pair.
+class SparseRemainder(msgspec.Struct, frozen=True, eq=False, array_like=True):
+    """What rounding to float32 has dropped from a `SparseSum`.
 
-    A pair has 48 bits, so it is exact unless the terms of an id differ by a factor of about 2^24.
+    A sum of a few float32 terms has only a few more bits than they have, so one byte is exact for about 99% of the ids.
     """
-    total, error = np.zeros(parts[0][0].length), math.fsum(part[-1].error for part in parts)
-    for term in chain.from_iterable(parts):
-        term.add_to_array(total)
+
+    codes: bytes
+    """For each value of the sum: the remainder in `_REMAINDER_UNITS`, plus 128."""
+    residual: SparseSum
+    """What the codes leave. Its `error` is that of the sum with this remainder."""
+
+    def is_well_formed(self, rounded: SparseSum) -> bool:
+        return len(self.codes) == len(rounded.values) and self.residual.is_well_formed(rounded.length)
+
+
+PartialSparseSum = tuple[SparseSum, SparseRemainder | None]
+"""With a remainder it is as exact as a float64 sum: unless the terms of an id differ by a factor of about 2^24."""
+
+
+def add_partial_sum(partial_sum: PartialSparseSum, total: np.ndarray) -> float:
+    """Add `partial_sum` to the float64 `total`, and return its error."""
+    rounded, remainder = partial_sum
+    rounded.add_to_array(total)
+    if remainder is None:
+        return rounded.error
+    bitmap, codes = np.frombuffer(rounded.bitmap, np.uint64), np.frombuffer(remainder.codes, np.uint8)
+    call_kernel("add_remainders", bitmap, rounded.values.view(np.uint32), _REMAINDER_UNITS, codes, total)
+    remainder.residual.add_to_array(total)
+    return remainder.residual.error
+
+
+def round_sparse_total(total: np.ndarray, error: float, *, keeps_remainder: bool) -> PartialSparseSum:
+    """`error` is that of the float64 `total`, which is overwritten."""
+    rounded = SparseSum.from_array(total, error)
+    if not keeps_remainder:
+        return rounded, None
+    bitmap, values = np.frombuffer(rounded.bitmap, np.uint64), rounded.values
+    codes = np.empty(len(values), np.uint8)
+    call_kernel("pack_remainders", bitmap, values, values.view(np.uint32), _REMAINDER_UNITS, total, codes)
+    return rounded, SparseRemainder(codes.tobytes(), SparseSum.from_array(total, error))
+
+
+def add_sparse_sums(parts: Sequence[PartialSparseSum], *, keeps_remainder: bool) -> PartialSparseSum:
+    total = np.zeros(parts[0][0].length)
+    error = math.fsum(add_partial_sum(part, total) for part in parts)
     return round_sparse_total(total, error, keeps_remainder=keeps_remainder)
-
-
-def round_sparse_total(total: np.ndarray, error: float, *, keeps_remainder: bool) -> list[SparseSum]:
-    """Return the float64 `total` as `add_sparse_sums` does. It overwrites `total`."""
-    terms = [SparseSum.from_array(total, error)]
-    if keeps_remainder:
-        total -= total.astype(np.float32)
-        terms.append(SparseSum.from_array(total, error))
-    return terms
 
 
 class ParentVotes(msgspec.Struct, frozen=True, eq=False, array_like=True):

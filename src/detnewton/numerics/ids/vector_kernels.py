@@ -77,6 +77,46 @@ def add_sparse(bitmap: np.ndarray, values: np.ndarray, vector: np.ndarray) -> No
 
 
 @compile_reproducible_kernel
+def pack_remainders(
+    bitmap: np.ndarray,
+    values: np.ndarray,
+    value_bits: np.ndarray,
+    units: np.ndarray,
+    vector: np.ndarray,
+    codes: np.ndarray,
+) -> None:
+    """Subtract `values`, the rounded entries of `vector`, and then the multiples of their units that `codes` receives.
+
+    `units` is by float32 exponent, and a code is 128 plus the multiple.
+    """
+    count = np.uint64(0)
+    for word_index in range(len(bitmap)):
+        word = bitmap[word_index]
+        while word:
+            index = np.uint64(64 * word_index) + trailing_zeros(word)
+            remainder, unit = vector[index] - values[count], units[np.uint64(value_bits[count] >> 23 & 255)]
+            multiple = np.int64(remainder / unit)
+            vector[index], codes[count] = remainder - multiple * unit, 128 + multiple
+            word &= word - np.uint64(1)
+            count += np.uint64(1)
+
+
+@compile_reproducible_kernel
+def add_remainders(
+    bitmap: np.ndarray, value_bits: np.ndarray, units: np.ndarray, codes: np.ndarray, vector: np.ndarray
+) -> None:
+    """Add the multiples that `pack_remainders` has subtracted."""
+    count = np.uint64(0)
+    for word_index in range(len(bitmap)):
+        word = bitmap[word_index]
+        while word:
+            unit = units[np.uint64(value_bits[count] >> 23 & 255)]
+            vector[np.uint64(64 * word_index) + trailing_zeros(word)] += (np.int64(codes[count]) - 128) * unit
+            word &= word - np.uint64(1)
+            count += np.uint64(1)
+
+
+@compile_reproducible_kernel
 def add_vote(index: int, candidate: int, weight: float, candidates: np.ndarray, surpluses: np.ndarray) -> None:
     """One step of the weighted Boyer-Moore majority vote. A surplus never exceeds its candidate's total weight."""
     surplus = surpluses[index] + (weight if candidates[index] == candidate else -weight)
