@@ -14,7 +14,6 @@ import numba
 import numpy as np
 from llvmlite import binding
 from numba import types
-from numba.core import codegen
 from numba.extending import intrinsic
 
 from detnewton.numerics.ids.signatures import ID_KERNELS
@@ -114,29 +113,8 @@ def _define_unpacking(tuple_type: Any) -> Any:
     return intrinsic(lambda _context, addresses, dimensions: (tuple_type(addresses, dimensions), generate))
 
 
-def disable_numba_backend() -> None:
-    """Make Numba only emit LLVM's IR. Nothing that it compiles can then be called in this process.
-
-    It would otherwise optimise each helper and generate its machine code, with all of its own helpers inlined, which
-    takes a quarter of the time. It has no option for this, so a release that lacks one of these methods is left alone.
-    """
-    library = codegen.JITCodeLibrary
-    unused_steps = [(library, name) for name in ("_optimize_functions", "_optimize_final_module", "_finalize_specific")]
-    unused_steps.append((codegen.JITCPUCodegen, "set_env"))
-
-    def get_placeholder_address(code: Any, _name: str) -> int:
-        code._ensure_finalized()
-        return 1
-
-    if all(hasattr(*method) for method in [*unused_steps, (library, "_ensure_finalized")]):
-        library.get_pointer_to_function = get_placeholder_address
-        for owner, name in unused_steps:
-            setattr(owner, name, lambda *_: None)
-
-
 if __name__ == "__main__":
     gc.disable()
-    disable_numba_backend()
     results = [compile_object_file(*LIBRARIES[sys.argv[1]][int(index)]) for index in sys.argv[2:]]
     print(json.dumps([(code.hex(), is_self_contained) for code, is_self_contained in results]))
     gc.freeze()  # Spares the interpreter's exit a collection.
