@@ -81,3 +81,18 @@ The page decoder takes 7.7 s to compile, against 2.1 to 3.3 s for each other ker
 `train` ran without creating its cache directory. The work has moved to the installation and has not shrunk. A wheel
 that is copied to another processor type compiles at its first start, as before. The file's name no longer depends on
 Numba's version: the build environment may have another one, and the machine code needs none of its symbols.
+
+## After the page decoder grew
+
+Nulls, lists, vectors and Zstandard raised the dense kernels from 17 to 36 CPU seconds in one process. `load_columns` alone took 16 s, of which
+Numba's own optimisation and machine code for its 103 helpers took 5 s, although only the entry point's IR is used. Single runs on a busy machine:
+
+| Option | One process, CPU s | Two cores, s | Kept |
+|---|---|---|---|
+| Release 0.5.1 | 15 to 17 | 17.7 | |
+| With the new decoder | 33 to 41 | 31.7 | |
+| Replace five private methods of Numba's code generator, so that it only emits IR | 25 against 33 | 18.8 | No: a release that changes one of them could crash the compiler |
+| Mark helpers `alwaysinline` only in the final module, in place of `forceinline` | 35 against 41 | not timed | Yes |
+
+Compilation thus takes about twice as long as in 0.5.1. A wheel has the machine code for the processor that built it, and `make setup` fills the cache.
+Not built: a library of its own for lists, which would move 5 to 11 s into the first load of such a file.

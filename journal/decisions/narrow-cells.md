@@ -59,3 +59,44 @@ The narrow gradient is bound by its conversions to float64: from L2 it takes 0.1
 
 These gained nothing: prefetching into L2 only, prefetching one run at a time, tiles of 64 or 400 KiB, and widening integers to 64 bits before their conversion,
 which LLVM undoes. The first guess, that the panel size does not matter, came from a run at 400 features only.
+
+With AVX2 (`NUMBA_CPU_NAME=haswell`, on the same processor), the Spark columns are stored in 0.63 to 0.65 s against 1.55 to 1.87 s. Their gradient is
+**slower** than in 0.5.1, 0.26 to 0.28 s against 0.19 to 0.23 s, because it is all conversions. Four passes lose about 0.25 s, and the store gains 1.1 s.
+Float64 cells are the next step there.
+
+### Against the release's cells
+
+30,000 generated columns with sentinels, offsets, extreme scales and zero weights were stored by 0.5.1 and by the new kernel, with both vector widths.
+All hashes and all refusals were equal. The comparison found one regression: float32 values above 2^24 were shifted by their origin, as doubles are, and so got
+rounding errors. Now a column whose values are all exact in float32 is not shifted by its origin, whatever its type. A column with cells that underflow or are
+clipped takes a slot for rounding errors, even if they are all 0.
+
+## The worker
+
+A real worker on two cores with a limit of 6.4 GB, on Spark's 2.5M x 400. The rows are cumulative. Other processes shared the cores, so CPU seconds are the steadier figure.
+
+| Change | Warm hour, s | CPU, s |
+|---|---|---|
+| Release 0.5.1 | 7.4 to 8.6 | 9.3 to 10.2 |
+| Narrow cells, with errors stored in place | 4.7 to 5.3 | 6.6 to 7.3 |
+| One decoder call for many columns, and sampled statistics for up to 2^18 rows at once | 2.7 to 4.1 | 4.0 to 5.0 |
+| Evicted mappings are reused | 2.8 to 3.9 | 4.1 to 5.1; page faults fell from 0.18 to 0.02 |
+
+The last comparison, `benchmarks.warm_worker` with three alternating clusters of two warm hours at a load average of 107, gave 3.8 to 5.1 s (median 4.4) against
+7.4 to 8.6 s (7.9), with a limit of 1.53 s and gaps of 3e-11. That is 2.9 times the limit, where the target is 2.5. Its CPU time was 4.6 to 5.1 s, so the worker had
+little more than one of its two cores. The quieter runs above are 1.8 to 2.6 times the limit. The generator's float32 files (1M x 400) took 3.0 to 3.8 s against 3.0 to 4.2 s.
+
+| Memory limit | 0.5.1: warm hour; peak RSS | Now |
+|---|---|---|
+| 4 GB | 36 and 38 s, with summaries; 4.5 GB | 4.0 and 4.3 s, with every row; 3.9 GB |
+| 2 GB, with summaries | 42 and 44 s; 2.1 GB | 20 and 23 s; 2.4 GB |
+
+- **Sampled statistics.** The gate's sums take hundreds of small NumPy calls for each slice of 32,768 rows. Slices of 262,144 rows showed the bound: 0.45 s of a warm hour,
+  and 0.8 CPU seconds. But a small data set would then have too few slices for its threads. So kernels still run on slices, and the statistics on sections of up to eight.
+- **Page faults in warm hours.** A pool worker's headroom consists of 32 MiB mappings. They satisfied the search for a spare mapping, so no old chunk was evicted, and most of each
+  new chunk was faulted in. Small mappings now do not count, and are released first. Moving pages between mappings with `mremap` would lose none, but could exhaust `vm.max_map_count`.
+- **Page faults in a new worker** remain, in proportion to its rows: 3.5 GB of peak RSS in place of 5.6. A bare first touch took 0.04 to 1.5 s for each GiB on this host,
+  and is spent in the hypervisor. Only touching the pages before the first retrain would hide it. A worker does not know its share by then, and its default limit is 80% of the machine, so it does not.
+- **No gain:** four times as many queued slices, and slices of 65,536 rows, were within the noise. The pipeline's own Python takes about 0.1 s of a warm hour.
+
+What remains of 4.3 CPU seconds: decoding and storing 1.1, the gradient 0.9, the Hessian 0.8, the interpreter and NumPy 1.0, and reading 0.3.

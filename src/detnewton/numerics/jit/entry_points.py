@@ -55,6 +55,8 @@ def compile_object_file(name: str, type_codes: str) -> tuple[bytes, bool]:
             value.name = f"{name}_{type_codes}"
         elif not value.is_declaration:
             value.linkage = binding.Linkage.internal
+            if value.is_function:  # Numba's `forceinline` would inline each helper again at every level of its callers.
+                value.add_function_attribute("alwaysinline")
     # This also removes the unreachable code that would report a Python exception.
     builder = binding.create_pass_builder(machine, binding.create_pipeline_tuning_options(speed_level=3))
     builder.getModulePassManager().run(module, builder)

@@ -27,7 +27,7 @@ _ROUNDING_ADDEND = 1.5 * 2**52 + 1023
 """Adding it rounds a value to an integer, and leaves that integer plus the exponent bias in the low bits."""
 _GATHER_PREFETCH_COLUMN_COUNT = 8
 
-_OPTIONS = {"error_model": "numpy", "forceinline": True, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
+_OPTIONS = {"error_model": "numpy", "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
 
 
 def compile_kernel(*, reorders_sums: bool = False) -> Callable[[Function], Function]:
