@@ -38,6 +38,7 @@ from detnewton.id_optimizer.sums import IdSums
 from detnewton.id_optimizer.task import IdTask
 from detnewton.nodes.relay.process import run_relay
 from detnewton.nodes.transport.dialer import Dialer, HandshakeRequest
+from detnewton.nodes.transport.heap import HeapRetention
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
 from detnewton.nodes.worker.inventory import Storage
 from detnewton.nodes.worker.service import WorkerService
@@ -74,7 +75,8 @@ class Workload:
     ids: int = 16_000_000
     compute_seconds: float = 7.0
     slow_share: float = 0.1
-    """Of the workers. They take up to 1.5 times `compute_seconds`, and the others at least 0.9 times."""
+    max_slowdown: float = 1.5
+    """`slow_share` of the workers take up to this multiple of `compute_seconds`, and the others at least 0.9 times."""
     pause_seconds: float = 2.0
     """The relays stop for this long in each round, as the first sum arrives. `--scale` shortens their own pauses."""
     leader_bytes_per_second: float = 250e6
@@ -101,7 +103,7 @@ class Workload:
         leader_seconds = self.sites * self.site_relays / (self.scale * self.leader_bytes_per_second)
         relay_seconds = self.site_workers / self.site_relays / (self.scale * self.relay_bytes_per_second)
         download_seconds = vector_byte_count * max(leader_seconds, relay_seconds)
-        compute_seconds = self.compute_seconds * (1.5 if self.slow_share else 1.0)
+        compute_seconds = self.compute_seconds * (self.max_slowdown if self.slow_share else 1.0)
         compute_seconds += self.pause_seconds
         return download_seconds + compute_seconds + answer_byte_count * (leader_seconds + relay_seconds)
 
@@ -148,7 +150,9 @@ def run_site_workers(workload, security, data_directory, site, urls, counters):
             counters[workload.worker_count + site] += number in session._sent
 
         factor = (
-            generator.uniform(1.0, 1.5) if generator.random() < workload.slow_share else generator.uniform(0.9, 1.0)
+            generator.uniform(1.0, workload.max_slowdown)
+            if generator.random() < workload.slow_share
+            else generator.uniform(0.9, 1.0)
         )
         seconds = factor * workload.compute_seconds * len(result.splits) / SPLITS_PER_WORKER
         asyncio.get_running_loop().call_later(seconds, send_part)
@@ -287,7 +291,7 @@ def pad_requests(workload):
         yield
 
 
-async def measure_rounds(directory, workload):
+async def measure_rounds(directory, workload, heap=None):
     """Print and return a `RoundMeasurement` for each round. The last is of an unfinished round after a timeout."""
     raise_descriptor_limit()
     snapshot_directory = directory / "data" / "hour-0"
@@ -320,6 +324,7 @@ async def measure_rounds(directory, workload):
 
     async with Network(directory) as network:
         leader = await network.start_replica(InMemoryLeader)
+        leader.hub.on_id_rounds = heap.set_needed if heap else lambda _is_running: None
         leader.timing = TimingSettings(suspicion_factor=workload.suspicion_factor)
         deployment = Deployment(network, leader, workload, snapshot_directory.parent)
         await wait_until_async(
@@ -356,7 +361,11 @@ def main():
     for field in fields(Workload):
         parser.add_argument(f"--{field.name.replace('_', '-')}", type=field.type, default=field.default)
     with tempfile.TemporaryDirectory() as directory:
-        run_with_log("leader", uvloop.run, measure_rounds(Path(directory), Workload(**vars(parser.parse_args()))))
+        run_with_log(
+            "leader",
+            uvloop.run,
+            measure_rounds(Path(directory), Workload(**vars(parser.parse_args())), HeapRetention()),
+        )
 
 
 if __name__ == "__main__":

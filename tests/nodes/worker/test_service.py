@@ -3,15 +3,20 @@
 import asyncio
 import errno
 import random
+import shutil
 from unittest.mock import Mock
 
 import pytest
 from msgspec import structs
+from msgspec.structs import replace
 
-from detnewton.datasets.fingerprint import FileHashes
+from detnewton.datasets.fingerprint import FileHashes, hash_file
 from detnewton.datasets.listing import DataLocation, compute_change_digest, compute_site_digests, list_snapshot_files
+from detnewton.datasets.snapshots import find_files
+from detnewton.formats.fingerprints import combine_fingerprints
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
+from detnewton.model.encoding import CategoryType, Encoding, InputColumn
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.worker.session import Session
 from detnewton.optimizer.worker_step import WorkerStep
@@ -360,6 +365,21 @@ async def test_shard_is_loaded_before_its_allocation(start_worker, tmp_path, pat
     assert set(reads.counts.values()) == {1}
 
 
+async def test_pool_worker_with_its_own_disk_reads_a_preloaded_file_once(start_worker, tmp_path, reads):
+    paths = write_shards(tmp_path / "hour-0", shard_count=16, row_count=2000)
+    for path in paths[1:]:
+        shutil.copyfile(paths[0], path)  # All splits then have one `fingerprint_digest`.
+    leader = start_worker(is_private=True)
+    leader.worker.handle_preload(Preload(["hour-0"], DataSettings()))
+    await wait_until_async(lambda: any(reads.counts.values()))
+    inventory = await leader.assign_window("hour-0")
+    fingerprint = hash_file(find_files(str(tmp_path))[0]).fingerprint
+    splits = [Split(replace(file, fingerprint=fingerprint)) for file in inventory.file_inventories[0].files]
+    leader.allocate_splits(dict(enumerate(splits)), fingerprint_digest=combine_fingerprints([fingerprint]))
+    await leader.run_round(paths)
+    assert set(reads.counts.values()) == {1}
+
+
 async def test_sums_do_not_depend_on_the_order_in_which_splits_finish_loading(start_worker, tmp_path, reads):
     paths = write_shards(tmp_path / "hour-0", shard_count=8, row_count=100)
     answers = []
@@ -420,3 +440,17 @@ async def test_answer_covers_the_newest_allocation_under_random_changes_and_fail
                     leader.allocate_files(indexes, retried_splits=failed)
                 await asyncio.sleep(0.005)
         await leader.check_answer([paths[index] for index in indexes], part_count=min(len(leader.get_answers()), 2))
+
+
+async def test_unknown_category_fails_its_split_only_while_the_encoding_is_provisional(start_worker, tmp_path):
+    write_columns(tmp_path / "hour-0" / "shard.parquet", {"site": ["news", "games"] * 10, "label": [0, 0, 1, 1] * 5})
+    encoding = Encoding(columns=(InputColumn("site", ("news",), category_type=CategoryType.TEXT),), matches_values=True)
+    leader = start_worker()
+    await leader.assign_window("hour-0", data_settings=DataSettings(categorical=("site",)))
+    leader.feature_names = sorted(encoding.list_feature_names())
+    leader.send_request(encoding=encoding, is_provisional=True)
+    leader.allocate_files()
+    assert (await wait_until_async(leader.collect_failures))[0].is_input_error
+    leader.send_request(encoding=encoding)
+    leader.allocate_files(retried_splits=[0])
+    await wait_until_async(leader.get_answers)

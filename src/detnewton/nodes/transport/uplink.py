@@ -64,8 +64,8 @@ down within this time, whereas a cluster that was rebuilt with lower epochs must
 FALLBACK_RANK = 2
 """Of a worker's direct links, if its site has relays."""
 _PROBE_INTERVAL_SECONDS = 1.0
-_SLOW_LINK_SECONDS = 300.0
-"""For which a link counts as slow after a slow or stalled transfer."""
+_SLOW_LINK_SECONDS = 60.0
+"""For which a link counts as slow after a slow or stalled transfer. The other relay has twice the load meanwhile."""
 
 
 @dataclass(eq=False)
@@ -100,6 +100,10 @@ class Link:
     @property
     def is_slow(self) -> bool:
         return time.monotonic() < self.slow_time + _SLOW_LINK_SECONDS
+
+    @property
+    def leads_to_relay(self) -> bool:
+        return not self.group and self.rank < FALLBACK_RANK
 
     def get_assignments(self) -> dict[str, Assignment]:
         return {slot: state.assignment for slot, state in self.slots.items()}

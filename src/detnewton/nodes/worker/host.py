@@ -47,6 +47,9 @@ from detnewton.training.scheduler.messages import SplitFailure, compute_split_ke
 logger = logging.getLogger(__name__)
 
 _ERROR_PAUSE_SECONDS = 0.5
+_UNENCODED_CELLS = SplitFailure(
+    message="the previous model has no feature for some of its cells, so the columns are profiled", is_input_error=True
+)
 _POLICIES = {
     None: MemoryPolicy.STREAM,
     RowSource.SUMMARIES: MemoryPolicy.SUMMARIZE,
@@ -70,6 +73,7 @@ class SplitHost:
         previous: "SplitHost | None",
     ) -> None:
         self.listing = listing
+        self._located_splits: dict[int, tuple[AllocatedSplit, Listing, tuple[DataFile, ...]]] = {}
         self._identity = identity
         self._assignment = assignment
         self._slot = assignment.slot
@@ -84,6 +88,7 @@ class SplitHost:
         self.columns: ColumnKey | None = _predict_columns(assignment, previous.columns if previous else None)
         """Those of its rounds, as far as they are known."""
         self._decode_columns = lru_cache(1)(lambda data: decode_value(data, Columns))
+        self._is_encoding_provisional = False
         self._scans: dict[int, Scan] = {}
         self._splits: dict[int, AllocatedSplit] = {}
         self._unlisted: dict[int, SplitFailure] = {}
@@ -168,10 +173,11 @@ class SplitHost:
                 self._unlisted[index] = describe_failure(refusal, SplitSize())
                 continue
             try:
-                sources[index] = self._build_source(split)._replace(corrections=corrections)
+                sources[index] = self._build_source(index, split)._replace(corrections=corrections)
             except DetnewtonError as error:
                 self._unlisted[index] = describe_failure(error, SplitSize())
         key = ColumnKey(settings, columns.names, columns.encoding)
+        self._is_encoding_provisional = columns.is_provisional
         vector_byte_count = sum(map(len, request.vectors.values()))
         self._allocate_splits(sources if request.task else {}, key, expected_byte_count, vector_byte_count)
         if request.task:
@@ -238,6 +244,9 @@ class SplitHost:
             is_store_throttling = is_process_throttled()
             for index, state in self._pipeline.get_states(self._slot).items():
                 failure = describe_failure(state.failure.error, state.failure.size) if state.failure else None
+                evidence = state.summary.encoding_evidence if state.summary else None
+                if self._is_encoding_provisional and evidence and evidence.has_unencoded_cells:
+                    failure = failure or _UNENCODED_CELLS
                 is_throttled = is_store_throttling and not (state.is_resident or failure)
                 progress[index] = SplitProgress(
                     state.completed_share,
@@ -258,11 +267,16 @@ class SplitHost:
     def get_usage(self) -> tuple[int, int]:
         return self._pipeline.read_byte_count, self._pipeline.measure_capacity(self._slot)
 
-    def _build_source(self, item: AllocatedSplit) -> SplitSource:
+    def _build_source(self, index: int, item: AllocatedSplit) -> SplitSource:
         """Return the source of an allocated split. None of its rows is used unless its files are the expected ones."""
         split, snapshot, digest = item.split, self._assignment.snapshots[item.age], item.fingerprint_digest
         find_files = self.listing.find_files if digest else self.listing.locate_root_files
-        source = SplitSource(split, find_files(snapshot, split), snapshot, item.age, item.is_speculative)
+        # Each change of the allocation describes all of its splits again, and a packed one has hundreds of files.
+        previous_item, listing, files = self._located_splits.get(index, (None, None, ()))
+        if item != previous_item or listing is not self.listing:
+            files = find_files(snapshot, split)
+            self._located_splits[index] = item, self.listing, files
+        source = SplitSource(split, files, snapshot, item.age, item.is_speculative)
         is_expected = bool(digest) or any(entry.fingerprint for entry in split.files)
         # Only a shard's first file has its fingerprint, but the responses for the others need a comparison too.
         is_expected |= snapshot in self._assignment.shard_fingerprint_snapshots and not source.files[0].is_local

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import logging
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -51,8 +52,13 @@ _PROGRESS_SECONDS = 0.1
 _PROGRESS_COST_FACTOR = 20
 _COMMIT_SECONDS = 2.0
 """Between a round and the next request, which it would delay, no progress is built for this long."""
+_PULL_START_SECONDS = 0.3
+"""Time for a request to reach the farthest site, and for its pulls to arrive."""
+_MAX_DOWNLOAD_SECONDS = 15.0
 _ALLOCATIONS_PER_YIELD = 200
 _MEASURING_THREAD_COUNT = 8
+
+logger = logging.getLogger(__name__)
 
 _EXECUTOR = ThreadPoolExecutor(1, "retrain")
 """Concurrent machines share a placement, and consecutive ones a planner, so their calls must not overlap."""
@@ -79,7 +85,7 @@ class MachineDriver:
         self.progress: Progress | None = None
         self._decision: CloseRound | Finish | None = None
         self.has_decision = asyncio.Event()
-        self.has_sent_request = asyncio.Event()
+        self.has_started_round = asyncio.Event()
         self._hub = hub
         self._planner = planner
         self._timing = timing
@@ -146,6 +152,14 @@ class MachineDriver:
             await asyncio.wrap_future(_EXECUTOR.submit(lambda: None))  # A call outlasts the cancellation of its caller.
             return await run_in_daemon_thread(self.machine.build_commit, 1)
 
+    async def wait_for_downloads(self) -> None:
+        """Return when the clients have pulled the vectors of a request that is being broadcast, or after a timeout."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_MAX_DOWNLOAD_SECONDS):
+                await asyncio.sleep(_PULL_START_SECONDS)
+                while self._hub.is_sending_vectors(self._planner.slot):
+                    await asyncio.sleep(TIMER_SECONDS)
+
     async def check_listings(self) -> bool:
         """Return whether the workers' disks still have the closed round's files. If not, the round is discarded."""
         return not await self.call_machine(RetrainMachine.check_listings) or await self._listing_checks.get()
@@ -198,9 +212,12 @@ class MachineDriver:
                             self._hub.send_allocation(replace(allocation, slot=self._planner.slot))
                             if count % _ALLOCATIONS_PER_YIELD == 0:
                                 await asyncio.sleep(0)
-                    case Broadcast(request, reference_blob):
+                    case Broadcast(request, reference_blob, profile_reason):
+                        if profile_reason:
+                            fields = {"retrain": request.tag.retrain_id, "reason": profile_reason}
+                            logger.info("profiling the columns", extra=fields)
                         self._hub.set_request(replace(request, slot=self._planner.slot), reference_blob)
-                        self.has_sent_request.set()
+                        self.has_started_round.set()
                     case Reply(replies):
                         self._send_replies(replies)
                     case Measure():
@@ -213,6 +230,7 @@ class MachineDriver:
                         self._listing_checks.put_nowait(is_current)
                     case _:
                         self._decision = instruction
+                        self.has_started_round.set()
                         self.has_decision.set()
             await wait_for_event(self._wakeup, self.timer_seconds)
 
