@@ -80,7 +80,7 @@ A real worker on two cores with a limit of 6.4 GB, on Spark's 2.5M x 400. The ro
 | Release 0.5.1 | 7.4 to 8.6 | 9.3 to 10.2 |
 | Narrow cells, with errors stored in place | 4.7 to 5.3 | 6.6 to 7.3 |
 | One decoder call for many columns, and sampled statistics for up to 2^18 rows at once | 2.7 to 4.1 | 4.0 to 5.0 |
-| Evicted mappings are reused | 2.8 to 3.9 | 4.1 to 5.1; page faults fell from 0.18 to 0.02 |
+| Evicted mappings are reused | 2.8 to 3.9; up to 5.2 at a load average of 135 | 4.1 to 5.1; page faults fell from 0.18 to 0.02 |
 
 The last comparison, `benchmarks.warm_worker` with three alternating clusters of two warm hours at a load average of 107, gave 3.8 to 5.1 s (median 4.4) against
 7.4 to 8.6 s (7.9), with a limit of 1.53 s and gaps of 3e-11. That is 2.9 times the limit, where the target is 2.5. Its CPU time was 4.6 to 5.1 s, so the worker had
@@ -96,7 +96,7 @@ little more than one of its two cores. The quieter runs above are 1.8 to 2.6 tim
 - **Page faults in warm hours.** A pool worker's headroom consists of 32 MiB mappings. They satisfied the search for a spare mapping, so no old chunk was evicted, and most of each
   new chunk was faulted in. Small mappings now do not count, and are released first. Moving pages between mappings with `mremap` would lose none, but could exhaust `vm.max_map_count`.
 - **Page faults in a new worker** remain, in proportion to its rows: 3.5 GB of peak RSS in place of 5.6. A bare first touch took 0.04 to 1.5 s for each GiB on this host,
-  and is spent in the hypervisor. Only touching the pages before the first retrain would hide it. A worker does not know its share by then, and its default limit is 80% of the machine, so it does not.
+  probably in the hypervisor. Only touching the pages before the first retrain would hide it. A worker does not know its share by then, and its default limit is 80% of the machine, so it does not.
 - **No gain:** four times as many queued slices, and slices of 65,536 rows, were within the noise. The pipeline's own Python takes about 0.1 s of a warm hour.
 
 What remains of 4.3 CPU seconds: decoding and storing 1.1, the gradient 0.9, the Hessian 0.8, the interpreter and NumPy 1.0, and reading 0.3.
