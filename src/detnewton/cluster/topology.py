@@ -19,8 +19,8 @@ from detnewton.config.relay import RelayConfig
 from detnewton.config.security import SecurityConfig
 from detnewton.config.worker import DEFAULT_SITE
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.formats.registrations import derive_worker_name
 from detnewton.formats.settings import TimingSettings, TrainingSettings
+from detnewton.formats.shard_listings import derive_worker_name
 
 REPLICA_COUNTS = (1, 3, 5, 7)
 MAX_POOL_SIZE = 10_000

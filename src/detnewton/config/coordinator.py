@@ -78,8 +78,7 @@ class SnapshotSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     journal/decisions/shard-registrations.md
     """
     trust_unverified_copies: bool = False
-    """Where the leader cannot list a shard, accept a pool's copy that matches a manifest without hashes. A sole stale
-    copy then passes."""
+    """Must be false. `init` of release 0.5.1 wrote this key, so it is still accepted."""
     trust_listing: bool = False
     """The files present are the whole snapshot, whatever markers and manifests say. `train` sets this."""
     independent_windows: bool = False
@@ -89,6 +88,11 @@ class SnapshotSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     """
 
     def __post_init__(self) -> None:
+        if self.trust_unverified_copies:
+            raise ValueError(
+                "trust_unverified_copies = true is no longer supported: remove it, run `detnewton manifest --write` "
+                "for each snapshot, and put that _manifest.json and _SUCCESS in snapshots.root"
+            )
         if self.site_roots and (self.root is not None or self.site_partition is not None):
             raise ValueError("site_roots cannot be combined with root or site_partition")
         if self.site_readers and not (self.site_roots or self.site_partition):

@@ -7,8 +7,8 @@ import msgspec
 from detnewton.api import ForgetRequest, RoundOverview, WorkerStatus
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.control.state import FileSet, Retrain, Sampling, SnapshotId, TrainingRequest
-from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import FailedCheck, Outcome, RetrainState
+from detnewton.formats.shard_listings import ShardSeal
 from detnewton.validation.ledger import ValidationResult
 
 Listing = FileSet | str
@@ -87,6 +87,8 @@ class RecordContent(AttemptCommand, frozen=True):
     content_digest: str
     confirmed_revision: int
     """The `request_revision` since which the workers have listed all of that content, or 0."""
+    seal: ShardSeal | None = None
+    """It replaces the retrain's stored one."""
 
 
 class StartAttempt(AttemptCommand, frozen=True):
@@ -215,12 +217,6 @@ class UpdateWorkers(msgspec.Struct, frozen=True):
     connected: list[WorkerStatus]
 
 
-class RegisterShards(msgspec.Struct, frozen=True):
-    registrations: list[SnapshotRegistration]
-    snapshots: list[SnapshotId]
-    """The attempt's window, newest first."""
-
-
 class ForgetWorkers(ClientCommand, frozen=True):
     selection: ForgetRequest
 
@@ -245,6 +241,5 @@ Command = (
     | StartFollowUp
     | EndScheduledRetrains
     | UpdateWorkers
-    | RegisterShards
     | RestoreCluster
 )

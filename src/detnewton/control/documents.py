@@ -13,12 +13,12 @@ from detnewton.control.state import (
     Retrain,
     SnapshotId,
     SnapshotRecord,
-    StoredRegistration,
     TrainingRequest,
 )
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.settings import TrainingSettings
+from detnewton.formats.shard_listings import ShardSeal
 
 T = TypeVar("T")
 
@@ -33,13 +33,11 @@ def encode_document(value: object) -> bytes:
 
 def _divide_state(state: ClusterState) -> dict[str, object]:
     return {
-        "cluster": replace(
-            state, models={}, retrains={}, workers={}, registrations={}, aliases={}, deleted_samplings={}
-        ),
+        "cluster": replace(state, models={}, retrains={}, workers={}, shard_seals={}, aliases={}, deleted_samplings={}),
         **{f"samplings/{name}": item for name, item in state.deleted_samplings.items()},
         "workers": state.workers,
         "aliases": state.aliases,
-        **{f"registrations/{name}": item for name, item in state.registrations.items()},
+        **{f"seals/{key}": seal for key, seal in state.shard_seals.items()},
         **{f"models/{name}": model for name, model in state.models.items()},
         **{f"retrains/{key}": retrain for key, retrain in state.retrains.items()},
         **{f"requests/{key}": retrain.request for key, retrain in state.retrains.items()},
@@ -89,9 +87,7 @@ class StateDecoder:
             workers=decode_document("workers", dict[str, ExpectedWorker]),
             aliases=decode_document("aliases", dict[str, str]),
             models={key: decode_document(f"models/{key}", ModelRecord) for key in list_keys("models/")},
-            registrations={
-                key: decode_document(f"registrations/{key}", StoredRegistration) for key in list_keys("registrations/")
-            },
+            shard_seals={key: decode_document(f"seals/{key}", ShardSeal) for key in list_keys("seals/")},
             deleted_samplings={
                 key: decode_document(f"samplings/{key}", dict[str, SnapshotRecord]) for key in list_keys("samplings/")
             },

@@ -55,7 +55,7 @@ def _retain_samplings(draft: StateDraft, model_name: str, deletion_revisions: Ma
 def restore_cluster(draft: StateDraft, command: RestoreCluster) -> None:
     revision = max(draft.state.revision + 1, int(draft.now * REVISIONS_PER_SECOND))
     draft.update_cluster(cluster_id=command.cluster_id, revision=revision, minimum_revision=revision)
-    draft.update_cluster(registrations={})  # Corrections may have been registered since the backup.
+    draft.update_cluster(shard_seals={})  # Corrections may have been sealed since the backup.
     for version, source in command.published.items():
         publication = draft.state.get_model(source.model).publication
         if publication and _is_same_model(draft.state, publication, source):

@@ -48,6 +48,8 @@ class Observations:
     """The partial retrains whose missing data can be read again."""
     corrections: Mapping[tuple[str, int], FileSet] = field(default_factory=dict)
     """By retrain id and attempt number: the files that have replaced those of a published attempt."""
+    resealed_keys: Set[tuple[str, int]] = frozenset()
+    """The retrain id and number of each published attempt whose designated workers have listed new files."""
     max_running_count: int = MAX_RUNNING_COUNT
     """How many retrains the workers can serve at once."""
 
@@ -67,11 +69,14 @@ def plan_commands(
     if observations.returned_ids and not planned:
         partial_ids = (retrain.id for retrain in list_partial_retrains(state, config, now))
         planned += [commands.StartFollowUp(key) for key in partial_ids if key in observations.returned_ids]
-    if observations.corrections and not planned:
+    if (observations.corrections or observations.resealed_keys) and not planned:
         for retrain in list_correctable_retrains(state, config, now):
-            files = observations.corrections.get((retrain.id, retrain.attempt.number))
+            key = retrain.id, retrain.attempt.number
+            files = observations.corrections.get(key)
             if files and retrain.attempt.files and _is_correction(retrain.attempt.files, files):
                 planned.append(commands.StartFollowUp(retrain.id, files))
+            elif key in observations.resealed_keys:
+                planned.append(commands.StartFollowUp(retrain.id))
     paused_names = sorted({item.request.model for item in state.list_unfinished() if is_paused(state, config, item)})
     planned += map(commands.EndScheduledRetrains, paused_names)
     return planned or list(_plan_running_attempts(state, observations, config))

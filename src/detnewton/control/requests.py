@@ -275,6 +275,8 @@ def _confirm_publication(draft: StateDraft, retrain: Retrain, command: SubmitRet
 
 def record_content(draft: StateDraft, command: RecordContent) -> None:
     retrain = draft.update_attempt(command.retrain_id, content_digest=command.content_digest)
+    if command.seal is not None:
+        draft.update_cluster(shard_seals=draft.state.shard_seals | {retrain.id: command.seal})
     result, files = retrain.result, retrain.attempt.files
     is_confirmed = command.confirmed_revision >= retrain.request_revision
     if not (is_confirmed and result and files):

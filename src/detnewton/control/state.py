@@ -12,9 +12,9 @@ from detnewton.api import FINISHED_STATES, RoundOverview, WorkerStatus
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.config.deployment import reserve_columns
 from detnewton.formats.codec import compute_digest, encode_value
-from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import FailedCheck, GateReport, RetrainState, ServedEvaluation
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, TrainingSettings
+from detnewton.formats.shard_listings import ShardSeal
 from detnewton.model import Model
 from detnewton.validation.ledger import ValidationResult
 
@@ -169,7 +169,7 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     shard_errors: dict[str, str] = {}
     reserved_features: list[str] = []
     content_digest: str = ""
-    """Of the files' content that only workers have stated. Empty if there is none."""
+    """Of the files that only workers have listed. Empty if there is none."""
     lacks_coefficients: bool = False
     """A request has found its model's coefficient file pruned or lost, so it answers no repetition."""
 
@@ -358,13 +358,6 @@ class ExpectedWorker(msgspec.Struct, frozen=True, array_like=True):
     disconnect_revision: int = 0
 
 
-class StoredRegistration(msgspec.Struct, frozen=True, array_like=True):
-    value: SnapshotRegistration
-    time: LogicalTime | None
-    number: int
-    """It increases with each write. The lowest expires first."""
-
-
 class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     cluster_id: str | None = None
     revision: int = 0
@@ -396,8 +389,8 @@ class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     discarded_attempt_number: int = 0
     """The highest `Attempt.number` of the retrains that were deleted or have expired."""
     workers: dict[str, ExpectedWorker] = {}
-    registrations: dict[str, StoredRegistration] = {}
-    """By snapshot name."""
+    shard_seals: dict[str, ShardSeal] = {}
+    """By retrain id."""
     aliases: dict[str, str] = {}
     """From each imported retrain id to the id that stands for it, which may be an alias too. They never change."""
 

@@ -10,9 +10,9 @@ from detnewton.control import (
     lifecycle,
     ordering,
     publication,
-    registrations,
     requests,
     schedule,
+    shard_seals,
     sites,
     workers,
 )
@@ -45,7 +45,6 @@ _TRANSITIONS: dict[type, Callable[[StateDraft, Any], None]] = {
     commands.UpdateWorkers: workers.update_workers,
     commands.ForgetWorkers: workers.forget_workers,
     commands.SetSiteSuspension: sites.set_site_suspension,
-    commands.RegisterShards: registrations.register_shards,
     commands.DeleteModel: lifecycle.delete_model,
     commands.RestoreCluster: lifecycle.restore_cluster,
 }
@@ -79,4 +78,5 @@ def apply_command(state: ClusterState, command: Command, config: DeploymentConfi
     if isinstance(command, ClientCommand):
         ordering.check_write_order(state, draft.state, command, config)
     expire_retrains(draft)
+    shard_seals.expire_seals(draft)
     return draft.state

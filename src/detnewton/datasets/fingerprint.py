@@ -1,17 +1,13 @@
 """Content fingerprints that are equal for copies on different machines. They detect accidents, not attacks.
 
-A file's fingerprint covers every byte. Manifests also store two kinds that may omit bytes, so those cannot change:
-
-- The sampled fingerprint of a large Parquet file, in format version 2. It covers the footer, the label column and
-  evenly spaced pages.
-- A shard's fingerprint. It covers each file of up to `FULL_HASH_BYTES`, and the tail and samples of a larger one. The
-  revision notices what those miss, but differs between copies.
+A file's fingerprint covers every byte. A manifest also stores a fingerprint of each shard, which verifies nothing, but
+is part of its identity and so cannot change. That covers each file of up to `FULL_HASH_BYTES`, and the tail and samples
+of a larger one. The revision notices what those miss, but differs between copies.
 
 Each function raises `DataUnavailableError` if a file cannot be read, or is no longer the listed version.
 """
 
-import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -32,9 +28,7 @@ from detnewton.formats.fingerprints import format_fingerprint
 from detnewton.model.vectors import is_vector
 from detnewton.readers.concatenation import find_row_group_ends
 from detnewton.readers.errors import FILE_CHANGED_MESSAGE, DataUnavailableError, translate_read_errors
-from detnewton.readers.names import FileFormat
 from detnewton.readers.parquet.byte_ranges import measure_footer, read_tail
-from detnewton.readers.parquet.pages import find_chunk_ranges
 from detnewton.readers.stores.page_hashes import PageHashes
 from detnewton.readers.tables import merge_row_groups
 
@@ -43,10 +37,7 @@ _TAIL_BYTES = 4 * 2**20
 _SAMPLE_COUNT = 32
 _SAMPLE_BYTES = 64 * 2**10
 FULL_PARQUET_HASH_BYTES = 4 * 2**20
-_PAGE_COUNT = 16
-_PAGE_BYTES = 4096
-_TRAILER_BYTES = 8
-_READ_BYTES = 2**20
+"""A manifest of format version 2 has only a hash of samples for a larger Parquet file."""
 _BLOCK_BYTES = 4 * 2**20
 """A run of selected columns costs about one more block, and the leader holds 16 bytes for each."""
 
@@ -130,23 +121,8 @@ def _hash_region(hashes: PageHashes, row_count: int, pages: range) -> str:
     return format_region(row_count, pages, list(map(hashes.compute_hash, blocks)))
 
 
-def is_sampled(file: DataFile) -> bool:
-    """Return whether a manifest of format version 2 has a sampled fingerprint for `file`."""
-    return file.format is FileFormat.PARQUET and file.size > FULL_PARQUET_HASH_BYTES
-
-
-def compute_sampled_fingerprint(file: DataFile, label: str) -> str:
-    with translate_read_errors(f"file {file.path}"):
-        page_count, footer = file.size // _PAGE_BYTES, _read_footer(file)
-        ranges = [(page_count * index // _PAGE_COUNT * _PAGE_BYTES, _PAGE_BYTES) for index in range(_PAGE_COUNT)]
-        chunks = [(start, size) for start, size in find_chunk_ranges(footer, label) if 0 < size <= file.size - start]
-        content_hash, label_hash = _hash_ranges(file, ranges, footer), _hash_ranges(file, chunks) if chunks else ""
-        file.check_unchanged()
-    return format_fingerprint(file.size, content_hash, label, label_hash)
-
-
-def compute_fingerprint(files: list[DataFile], report_progress: Callable[[], None] = lambda: None) -> str:
-    """Return the fingerprint of the shard that has `files`. `report_progress` is called after each block."""
+def compute_fingerprint(files: list[DataFile]) -> str:
+    """Return the fingerprint of the shard that has `files`."""
     digest = xxhash.xxh3_128()
     for file in files:
         with translate_read_errors(f"file {file.path}"):
@@ -154,7 +130,6 @@ def compute_fingerprint(files: list[DataFile], report_progress: Callable[[], Non
             for start, byte_count in _select_ranges(file.size):
                 for block in file.read_blocks(start, start + byte_count):
                     digest.update(block)
-                    report_progress()
             file.check_unchanged()
     return digest.hexdigest()
 
@@ -163,35 +138,6 @@ def compute_revision(files: list[DataFile]) -> str:
     """Return a hash of the modification times of the sampled files, or "" if the fingerprint covers every byte."""
     times = [file.modification_time_ns for file in files if file.size > FULL_HASH_BYTES]
     return xxhash.xxh3_64_hexdigest(str(times).encode()) if times else ""
-
-
-def _read_footer(file: DataFile) -> bytes:
-    """Return no bytes if the length is invalid. Whoever loads the file reports that."""
-    stop = file.size - _TRAILER_BYTES
-    byte_count = int.from_bytes(b"".join(_read_ranges(file, [(stop, 4)])), "little")
-    return b"".join(_read_ranges(file, [(stop - byte_count, byte_count)])) if byte_count <= stop else b""
-
-
-def _hash_ranges(file: DataFile, ranges: list[tuple[int, int]], prefix: bytes = b"") -> str:
-    digest = xxhash.xxh3_64(prefix)
-    for block in _read_ranges(file, ranges):
-        digest.update(block)
-    return digest.hexdigest()
-
-
-def _read_ranges(file: DataFile, ranges: list[tuple[int, int]]) -> Iterator[bytes | memoryview]:
-    """`ranges` are offsets and byte counts. Local ones are requested together, and without read-ahead."""
-    if not file.is_local:
-        for start, byte_count in ranges:
-            yield from file.read_blocks(start, start + byte_count) if byte_count else ()
-        return
-    with open(file.path.encode(), "rb", buffering=0) as source:
-        os.posix_fadvise(source.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
-        for start, byte_count in ranges[1:]:
-            os.posix_fadvise(source.fileno(), start, byte_count, os.POSIX_FADV_WILLNEED)
-        for start, byte_count in ranges:
-            for offset in range(0, byte_count, _READ_BYTES):
-                yield os.pread(source.fileno(), min(_READ_BYTES, byte_count - offset), start + offset)
 
 
 def _select_ranges(size: int) -> list[tuple[int, int]]:

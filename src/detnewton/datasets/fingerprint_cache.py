@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
 
-from detnewton.datasets.fingerprint import compute_fingerprint, compute_sampled_fingerprint, hash_file, hash_footer
+from detnewton.datasets.fingerprint import hash_file, hash_footer
 from detnewton.datasets.snapshots import DataFile
 from detnewton.readers.repeated_reads import read_until_confirmed
 from detnewton.readers.stores.process_probes import (
@@ -32,11 +32,7 @@ _RETAINED_COUNT = 2**16
 
 
 class FingerprintRequest(NamedTuple):
-    files: tuple[DataFile, ...]
-    """One file, unless `is_shard`."""
-    is_shard: bool = False
-    sampled_label: str | None = None
-    """If set, the request is for the sampled fingerprint with this label column."""
+    file: DataFile
     is_sequential: bool = False
     """The result must have the sequential fingerprint, which a load does not supply."""
     is_footer: bool = False
@@ -91,14 +87,14 @@ class FingerprintCache:
     def add_fingerprint(self, file: DataFile, fingerprint: str) -> None:
         """Record the fingerprint of a local file whose load has read every byte. One remote read may be corrupt."""
         with self._condition:
-            if self._get_success(request := FingerprintRequest((file,))) or not file.is_local:
+            if self._get_success(request := FingerprintRequest(file)) or not file.is_local:
                 return
         self._store_result(request, FingerprintResult(fingerprint))
 
     def add_mismatches(self, requests: Iterable[FingerprintRequest]) -> None:
         """Record that their results contradict what the leader expects, and call `on_idle` if that is new."""
         with self._condition:
-            added = {request.files[0]: request for request in requests if request.files[0] not in self._mismatches}
+            added = {request.file: request for request in requests if request.file not in self._mismatches}
             self._mismatches |= added
         if added:
             self._on_idle()
@@ -137,7 +133,7 @@ class FingerprintCache:
             for request in filter(self._results.__contains__, requests):
                 self._results.move_to_end(request)
             unknown = [request for request in self._polled_requests if request not in self._results]
-            loading_requests = {FingerprintRequest((file,)) for file in loading_files if file.is_local}
+            loading_requests = {FingerprintRequest(file) for file in loading_files if file.is_local}
             self._loading_requests = loading_requests.intersection(unknown)
             self._queue = deque(request for request in unknown if request not in self._loading_requests)
             self._queue.extend(r for r, due in self._retry_times.items() if due <= now and r in self._polled_requests)
@@ -159,7 +155,7 @@ class FingerprintCache:
         if not (self._jobs[request].is_hung if request in self._jobs else is_blocked):
             return None
         cause = f"its storage has not answered for {HANG_TIMEOUT_SECONDS:g} s"
-        return FingerprintResult("", f"file {request.files[0].path}: {cause}", is_stalled=True)
+        return FingerprintResult("", f"file {request.file.path}: {cause}", is_stalled=True)
 
     def _count_jobs(self, *, is_hung: bool) -> int:
         return sum(job.is_hung == is_hung for request, job in self._jobs.items() if request in self._polled_requests)
@@ -189,15 +185,15 @@ class FingerprintCache:
     def _run_job(self, request: FingerprintRequest, *, needs_confirmation: bool) -> FingerprintResult:
         start_time, job = time.monotonic(), self._jobs[request]
         try:
-            if job.needs_probe:
-                files = [file for file in request.files if file.is_local]
-                ranges = [[(max(file.size - 1, 0) if request.is_footer else 0, file.size)] for file in files]
-                probe_in_process(list(zip(files, ranges, strict=True)), job.record_progress)
-            counted = request._replace(files=tuple(file.count_reads(self.count_bytes) for file in request.files))
+            file = request.file
+            if job.needs_probe and file.is_local:
+                start = max(file.size - 1, 0) if request.is_footer else 0
+                probe_in_process([(file, [(start, file.size)])], job.record_progress)
+            counted = request._replace(file=file.count_reads(self.count_bytes))
             compute = partial(_compute_request, counted, job.record_progress)
-            result = read_until_confirmed(request.files[0], compute) if needs_confirmation else compute()
+            result = read_until_confirmed(request.file, compute) if needs_confirmation else compute()
         except ProbeTimeoutError as error:
-            result = FingerprintResult("", f"file {request.files[0].path}: {error}", is_stalled=True)
+            result = FingerprintResult("", f"file {request.file.path}: {error}", is_stalled=True)
         except Exception as error:
             result = FingerprintResult("", str(error))
         self._store_result(request, result, start_time)
@@ -219,7 +215,7 @@ class FingerprintCache:
                     self._retry_times[request] = now + min(pause_seconds, _MAX_RETRY_SECONDS)
             while len(self._results) > len(self._polled_requests) + _RETAINED_COUNT:
                 self._retry_times.pop(expired := self._results.popitem(last=False)[0], None)
-                self._mismatches.pop(expired.files[0], None)
+                self._mismatches.pop(expired.file, None)
             self._condition.notify_all()
             is_idle = not (self._queue or self._loading_requests or self._count_jobs(is_hung=False))
             has_news = result != previous and request in self._polled_requests
@@ -228,10 +224,6 @@ class FingerprintCache:
 
 
 def _compute_request(request: FingerprintRequest, report_progress: Callable[[], None]) -> FingerprintResult:
-    if request.is_shard:
-        return FingerprintResult(compute_fingerprint(list(request.files), report_progress))
     if request.is_footer:
-        return FingerprintResult(hash_footer(request.files[0]))
-    if request.sampled_label is not None:
-        return FingerprintResult(compute_sampled_fingerprint(request.files[0], request.sampled_label))
-    return FingerprintResult(**hash_file(request.files[0], report_progress)._asdict())
+        return FingerprintResult(hash_footer(request.file))
+    return FingerprintResult(**hash_file(request.file, report_progress)._asdict())

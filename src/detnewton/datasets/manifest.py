@@ -20,7 +20,7 @@ from detnewton.datasets.listing import check_not_staged, sum_weights
 from detnewton.datasets.snapshots import DataFile, list_shard_files, resolve_uri
 from detnewton.errors import InputError
 from detnewton.formats.block_lists import BLOCK_LIST_PATTERN, MAX_SINGLE_BLOCK_BYTES
-from detnewton.formats.fingerprints import PAGED_PREFIX, SAMPLED_PREFIX, get_byte_count
+from detnewton.formats.fingerprints import PAGED_PREFIX, get_byte_count
 from detnewton.formats.settings import DataSettings, ManifestEntry
 from detnewton.formats.snapshot_pattern import parse_time
 from detnewton.numerics.parallel import map_in_threads
@@ -46,7 +46,7 @@ class StoredManifestEntry(ManifestEntry, frozen=True, kw_only=True):
     """Each file's fingerprint, by its path in the snapshot."""
 
     def get_fingerprints(self) -> dict[str, str]:
-        """Return `files`, with `SAMPLED_PREFIX` before each fingerprint that may omit bytes."""
+        """Return `files`, with "" in place of each fingerprint that may omit bytes."""
         return self.files or {}
 
 
@@ -66,7 +66,7 @@ class _SampledManifestEntry(StoredManifestEntry, frozen=True, kw_only=True):
             return is_parquet and get_byte_count(fingerprint) > FULL_PARQUET_HASH_BYTES
 
         items = super().get_fingerprints().items()
-        return {path: SAMPLED_PREFIX * is_sampled(path, fingerprint) + fingerprint for path, fingerprint in items}
+        return {path: "" if is_sampled(path, fingerprint) else fingerprint for path, fingerprint in items}
 
 
 _ENTRY_TYPES = {1: _SampledManifestEntry, 2: _SampledManifestEntry, 3: StoredManifestEntry, 4: BlockManifestEntry}

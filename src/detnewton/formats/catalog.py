@@ -1,10 +1,12 @@
 """What the leader knows of a retrain's snapshots before any worker has answered."""
 
+from collections.abc import Callable
 from functools import cached_property
 
 import msgspec
 
-from detnewton.formats.fingerprints import SAMPLED_PREFIX, is_sequential
+from detnewton.formats.fingerprints import is_sequential
+from detnewton.formats.shard_listings import needs_worker_listing
 from detnewton.formats.splits import ShardExpectation
 from detnewton.model.id_types import StoredIdColumn
 
@@ -30,11 +32,6 @@ class Catalog(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict=True):
     stated_time: int | None = None
     """The `time` of its `_manifest.json`. None if that has none, or if the snapshot's name states the time."""
 
-    @cached_property
-    def has_shard_fingerprints(self) -> bool:
-        """Whether the manifest has only one fingerprint for a whole shard."""
-        return any(shard.fingerprint and not shard.file_fingerprints for shard in self.shards)
-
     @property
     def key(self) -> str:
         """Unlike `digest`, it also differs for files with other change times."""
@@ -54,19 +51,13 @@ class Catalog(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict=True):
         return {shard.shard: shard for shard in self.shards}
 
     @cached_property
-    def has_sampled_fingerprints(self) -> bool:
-        fingerprints = (item for shard in self.shards for item in (shard.file_fingerprints or {}).values())
-        return any(fingerprint.startswith(SAMPLED_PREFIX) for fingerprint in fingerprints)
-
-    @cached_property
     def has_sequential_fingerprints(self) -> bool:
         return any(is_sequential(item) for shard in self.shards for item in (shard.file_fingerprints or {}).values())
 
     @cached_property
-    def has_expected_fingerprints(self) -> bool:
-        """Whether the manifest or the root decides every file's content, without any worker's fingerprints."""
-        is_listed = all(shard.files or shard.file_fingerprints for shard in self.shards)
-        return is_listed and not (self.has_shard_fingerprints or self.has_sampled_fingerprints)
+    def worker_shards(self) -> list[str]:
+        """Those whose files only their designated workers can list."""
+        return [shard.shard for shard in self.shards if needs_worker_listing(shard)]
 
 
 class Window(msgspec.Struct, frozen=True, kw_only=True, eq=False):
@@ -82,3 +73,5 @@ class Window(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """Of the newest snapshot's largest splittable file, or 0 if it is unknown."""
     site_readers: dict[str, tuple[str, ...]] = {}
     """`snapshots.site_readers`"""
+    find_site: Callable[[str], str] = lambda path: ""
+    """Returns the `FileEntry.site` of a file that only a producer's manifest names."""

@@ -12,9 +12,9 @@ class ShardRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_upper_bound: bool
     fingerprint: str
     is_listed: bool
-    """The leader listed its files. Otherwise the workers' inventories supply them."""
+    """The leader listed its files. Otherwise a producer's manifest or `lister` has named them."""
     lister: str = ""
-    """The worker that registered its files, if any."""
+    """The designated worker that listed its files, if any."""
     packed_shards: tuple[str, ...] = ()
     """Further shards of one file each, which its only split packs. `size` includes theirs."""
 

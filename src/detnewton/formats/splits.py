@@ -51,7 +51,7 @@ class FileEntry(msgspec.Struct, frozen=True, array_like=True, order=True, gc=Fal
     change_time_ns: int = 0
     """Of a local file, or else 0. It tells a file from a copy or a replacement that has the same `version`."""
     fingerprint: str = ""
-    """The manifest's. For a file that the leader cannot list: its expected fingerprint, once that is known."""
+    """The hash in the producer's manifest, if any."""
     metadata: FileMetadata | None = None
     """None for a file that was found by listing a directory."""
 
@@ -171,7 +171,7 @@ class ShardExpectation(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     age: int
     shard: str
     files: Sequence[FileEntry] | None = None
-    """None if the leader cannot list them. The workers' inventories then supply them."""
+    """None if the leader cannot list them. `file_fingerprints` or its designated worker then name them."""
     size: SplitSize = SplitSize()
     """Of the whole shard, from a manifest or from the configuration."""
     is_upper_bound: bool = True

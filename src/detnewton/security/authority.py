@@ -9,7 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from detnewton.errors import InputError
 from detnewton.files import write_atomically
-from detnewton.formats.registrations import derive_worker_name
+from detnewton.formats.shard_listings import derive_worker_name
 from detnewton.security.certificates import KeyPair, create_ca, create_node_certificate
 from detnewton.security.credentials import (
     SECRETS_FILE_NAME,

@@ -8,7 +8,7 @@ import msgspec
 from detnewton.errors import DetnewtonError
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
-from detnewton.formats.content_digests import WorkerFingerprints, compute_content_digest
+from detnewton.formats.content_digests import WorkerFiles, compute_content_digest
 from detnewton.formats.reports import FailedCheck
 from detnewton.formats.settings import TrainingSettings
 
@@ -61,12 +61,12 @@ def has_content_key(catalog: Catalog) -> bool:
     """Return whether `compute_snapshot_key` changes if any shard is rewritten, also on the workers' own disks."""
     if catalog.site_digests:
         return catalog.is_listed
-    return all(shard.fingerprint or shard.file_fingerprints for shard in catalog.shards)
+    return not catalog.worker_shards
 
 
-def compute_content_key(catalog: Catalog, settings: TrainingSettings, fingerprints: WorkerFingerprints) -> str:
-    """Return `compute_snapshot_key`, extended by the content that only workers have stated, if there is any."""
-    key, content = compute_snapshot_key(catalog, settings), compute_content_digest([fingerprints])
+def compute_content_key(catalog: Catalog, settings: TrainingSettings, files: WorkerFiles) -> str:
+    """Return `compute_snapshot_key`, extended by the files that only workers have listed, if there is any."""
+    key, content = compute_snapshot_key(catalog, settings), compute_content_digest([files])
     return f"{key}:{content[:16]}" if content else key
 
 

@@ -82,7 +82,7 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
     keys: list[str]
     """Each is a `compute_snapshot_key`, which `update_content` may extend."""
     content_keys: list[str] = []
-    """See `compute_content_key`. Each round updates them, because workers state their content during the retrain."""
+    """See `compute_content_key`. Each round updates them, because a reseal may have added the files of workers."""
     newest_content: str = ""
     """`compute_content_digest` of the newest snapshot."""
     logical_times: dict[int, int] = {}

@@ -125,7 +125,7 @@ def _resolve_root(root: str) -> str:
 
 
 def create_deployment(arguments: argparse.Namespace) -> None:
-    from detnewton.formats.registrations import derive_worker_name
+    from detnewton.formats.shard_listings import derive_worker_name
     from detnewton.security.authority import create_credentials
 
     config_path = arguments.directory / CONFIG_FILE_NAME

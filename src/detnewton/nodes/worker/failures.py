@@ -5,10 +5,6 @@ from detnewton.formats.splits import MAX_ERROR_LENGTH, SplitSize
 from detnewton.training.scheduler.messages import SplitFailure
 
 
-class InvalidShardError(InputError):
-    """No file of the split's shard may be used."""
-
-
 def shorten_message(message: str) -> str:
     return message[:MAX_ERROR_LENGTH].encode(errors="backslashreplace").decode()  # A path may contain surrogates.
 
@@ -21,7 +17,6 @@ def describe_failure(error: Exception, size: SplitSize) -> SplitFailure:
     return SplitFailure(
         message=describe_error(error),
         is_input_error=isinstance(error, InputError),
-        is_shard_invalid=isinstance(error, InvalidShardError),
         lacks_indicator=isinstance(error, MissingIndicatorError),
         required_memory_limit=error.required_memory_limit if isinstance(error, MemoryLimitError) else 0,
         size=size,

@@ -123,7 +123,7 @@ class SplitHost:
         key = self.columns if settings.needs_encoding else _plan_columns(names, settings, listing.stored_id_columns)
         if key is None:
             return {}
-        files = [item.file_inventory.files or [] for item in listing.snapshots.values()]
+        files = [item.entries for item in listing.snapshots.values()]
         if self._identity.shard is None:
             groups = [choose_first_splits(self._identity.name, files[0], listing.row_group_byte_count)]
         else:
@@ -252,29 +252,23 @@ class SplitHost:
     def _build_source(self, item: AllocatedSplit) -> SplitSource:
         """Return the source of an allocated split. None of its rows is used unless its files are the expected ones."""
         split, snapshot, digest = item.split, self._assignment.snapshots[item.age], item.fingerprint_digest
-        find_files = self.listing.find_files if digest else self.listing.locate_root_files
+        find_files = self.listing.find_files if digest else self.listing.locate_source_files
         source = SplitSource(split, find_files(snapshot, split), snapshot, item.age, item.is_speculative)
         is_expected = bool(digest) or any(entry.fingerprint for entry in split.files)
-        # Only a shard's first file has its fingerprint, but the responses for the others need a comparison too.
-        is_expected |= snapshot in self._assignment.shard_fingerprint_snapshots and not source.files[0].is_local
         return self._add_verification(source, digest) if is_expected else source
 
     def _build_preload_source(self, item: AllocatedSplit) -> SplitSource:
         return self._add_verification(self._build_own_source(item), None)
 
     def _add_verification(self, source: SplitSource, digest: int | None) -> SplitSource:
-        assignment, listing = self._assignment, self.listing
-        is_copy = not listing.snapshots[source.snapshot].file_inventory.is_root_path
-        needs_whole_files = is_copy and source.snapshot not in assignment.expected_fingerprint_snapshots
-        verification = SplitVerification(
-            self._fingerprints, listing.location, assignment.data_settings.label, source, digest, needs_whole_files
-        )
+        needs_whole_files = source.snapshot in self._assignment.worker_listed_snapshots
+        verification = SplitVerification(self._fingerprints, source, digest, needs_whole_files)
         return source._replace(verification=verification)
 
     def _build_own_source(self, item: AllocatedSplit) -> SplitSource:
         """Return the source of a split that is not allocated, from the files that this worker has now."""
         snapshot, listing = self._assignment.snapshots[item.age], self.listing
-        find_files = listing.locate_root_files if listing.snapshots[snapshot].files is None else listing.find_files
+        find_files = listing.locate_source_files if listing.snapshots[snapshot].files is None else listing.find_files
         return SplitSource(item.split, find_files(snapshot, item.split), snapshot, item.age, item.is_speculative)
 
     def _create_step(self) -> WorkerStep:
@@ -386,6 +380,6 @@ def _predict_columns(assignment: Assignment, previous: ColumnKey | None) -> Colu
 
 
 def _remove_versions(split: Split) -> Split:
-    """Return `split` as the leader plans it if it cannot list the files itself."""
+    """Return `split` as the leader plans it if only a producer's manifest names the files."""
     file, *packed_files = (replace(file, version="", change_time_ns=0) for file in split.files)
     return replace(split, file=file, packed_files=tuple(packed_files))

@@ -20,7 +20,7 @@ from detnewton.datasets.listing import (
 from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import DataSettings
-from detnewton.formats.splits import Split
+from detnewton.formats.splits import FileEntry, Split
 from detnewton.loading.feature_names import find_feature_names, merge_id_columns, select_schema_files
 from detnewton.loading.schema_search import find_unsampled_names
 from detnewton.loading.split_reader import read_feature_names
@@ -42,6 +42,8 @@ class SnapshotListing:
     files: dict[str, DataFile] | None = None
     """By relative path. None if the worker relies on the leader's listing."""
     error: DetnewtonError | None = None
+    entries: list[FileEntry] = field(default_factory=list)
+    """The files of `file_inventory`."""
 
 
 @dataclass
@@ -55,31 +57,31 @@ class Listing:
     """As in `Inventory`."""
     row_group_byte_count: int = 0
     schema_error: DetnewtonError | None = None
-    repeated_snapshots: list[str] = field(default_factory=list)
-    """As in `Inventory`."""
 
     @property
     def is_complete(self) -> bool:
         file_inventories = (item.file_inventory for item in self.snapshots.values())
         return (
-            all(file_inventory.files is None or file_inventory.is_marked for file_inventory in file_inventories)
+            all(file_inventory.reads_root or file_inventory.is_marked for file_inventory in file_inventories)
             and not self.find_error()
         )
 
     def find_error(self) -> DetnewtonError | None:
         """A snapshot that is absent from this disk is no error if another one is present."""
-        has_files = any(item.file_inventory.files != [] for item in self.snapshots.values())
+        has_files = any(item.file_inventory.reads_root or item.entries for item in self.snapshots.values())
         errors = (item.error for item in self.snapshots.values() if isinstance(item.error, InputError) or not has_files)
         return next(filter(None, errors), self.schema_error)
 
-    def locate_root_files(self, snapshot: str, split: Split) -> tuple[DataFile, ...]:
-        """Return the versions that the leader has listed. Reading any other version fails."""
-        if (
-            not (file_inventory := self.snapshots[snapshot].file_inventory).is_root_path
-            and file_inventory.files is not None
-        ):
-            raise DataUnavailableError(f"file {split.file.path} is not listed in the root")
-        return tuple(locate_file(self.location, snapshot, entry) for entry in split.files)
+    def locate_source_files(self, snapshot: str, split: Split) -> tuple[DataFile, ...]:
+        """Return the sealed versions, of the root or of this worker's own disk. Reading any other version fails."""
+        file_inventory = self.snapshots[snapshot].file_inventory
+        if file_inventory.is_root_path or file_inventory.reads_root:
+            return tuple(locate_file(self.location, snapshot, entry) for entry in split.files)
+        files = self.find_files(snapshot, split)
+        for entry, file in zip(split.files, files, strict=True):
+            if (entry.version, entry.change_time_ns) != (file.version, file.change_time_ns):
+                raise DataUnavailableError(f"file {entry.path} has changed since it was listed")
+        return files
 
     def find_files(self, snapshot: str, split: Split) -> tuple[DataFile, ...]:
         """Return the versions that this worker has listed. Raise `DataUnavailableError` if it lacks one."""
@@ -106,35 +108,29 @@ class Storage:
         After a failed read, the same path on this machine is no longer assumed to be the leader's directory.
         """
         is_shared = not (self.is_private or self.identity.shard or (has_failures and self.location.is_local))
-        repeated_snapshots: set[str] = set()
 
-        def list_snapshot(age: int) -> SnapshotListing:
+        def list_age(age: int) -> SnapshotListing:
             name = assignment.snapshots[age]
             if assignment.has_declared_files and (self.is_private or self.identity.shard):
                 error = InputError("a table or a request's files need workers without --shard and --data-directory")
-                return SnapshotListing(FileInventory([], False, "none"), {}, error)
+                return SnapshotListing(FileInventory("none"), {}, error)
             if assignment.has_declared_files:
                 return SnapshotListing()
             digests = assignment.change_digests[age] if assignment.change_digests else {}
             if is_shared and digests and not (age == 0 and assignment.needs_feature_names):
                 return SnapshotListing()
-            item = self._list_snapshot(name, digests)
+            item = self.list_snapshot(name, digests)
             # An outage does not withdraw the files that were listed for the same retrain: they may be in memory.
             is_outage = isinstance(item.error, DataUnavailableError) and name in previous.snapshots
             # Emptied files may have moved to another shard. A root would show that, and retention empties older ones.
             is_emptied = item.file_inventory.is_marked and age == 0 and not digests
-            if not is_outage or is_emptied:
-                return item
-            if previous.snapshots[name].file_inventory.files:
-                repeated_snapshots.add(name)
-            return previous.snapshots[name]
+            return previous.snapshots[name] if is_outage and not is_emptied else item
 
         ages = range(len(assignment.snapshots))
-        items = map_in_threads(list_snapshot, ages, 1 if self.location.is_local else _LISTING_THREAD_COUNT)
+        items = map_in_threads(list_age, ages, 1 if self.location.is_local else _LISTING_THREAD_COUNT)
         listing = Listing(
             self.location,
             dict(zip(assignment.snapshots, items, strict=True)),
-            repeated_snapshots=sorted(repeated_snapshots),
         )
         newest = listing.snapshots[name := assignment.snapshots[0]]
         if previous.feature_names and previous.snapshots[name] == newest:
@@ -171,7 +167,8 @@ class Storage:
                 listing.row_group_byte_count = measure_row_group(largest, assignment.data_settings)
         return listing
 
-    def _list_snapshot(self, name: str, change_digests: dict[str, str]) -> SnapshotListing:
+    def list_snapshot(self, name: str, change_digests: dict[str, str]) -> SnapshotListing:
+        """Block until the storage has answered. `change_digests` are the catalog's, if the leader has listed it."""
         site, shard = self.identity.site, self.identity.shard
         try:
             # The marker is read first, so that a listing with the marker has every file.
@@ -179,17 +176,18 @@ class Storage:
             files = list_snapshot_files(self.location, name, site=site, shard=shard)
         except DetnewtonError as error:
             is_emptied = isinstance(error, EmptyShardError) and is_marked
-            return SnapshotListing(FileInventory([], is_emptied, "empty" if is_emptied else "none"), {}, error)
+            return SnapshotListing(FileInventory("empty" if is_emptied else "none", is_marked=is_emptied), {}, error)
         if not self.is_private:  # The leader's listing has no inodes, because they may differ between mounts.
             files = {entry: replace(file, inode=0) for entry, file in files.items()}
         expected = {key: digest for key, digest in change_digests.items() if key in (site, EVERY_SITE)}
         digest = f"{compute_change_digest(files)[:16]}{is_marked:d}"
-        file_inventory = FileInventory(list(files), is_marked, digest, not self.is_private)
         is_pooled_root = shard is None and not self.is_private and expected
         is_shared = is_pooled_root and compute_site_digests(files, compute_change_digest) == expected
-        return SnapshotListing(
-            FileInventory() if is_shared else file_inventory, {entry.path: file for entry, file in files.items()}
-        )
+        files_by_path = {entry.path: file for entry, file in files.items()}
+        if is_shared:
+            return SnapshotListing(FileInventory(), files_by_path)
+        file_inventory = FileInventory.pack_files(files, is_marked, digest, not self.is_private)
+        return SnapshotListing(file_inventory, files_by_path, entries=list(files))
 
 
 def _iterate_schema_paths(files: dict[str, DataFile], names: list[str], settings: DataSettings) -> Iterator[str]:

@@ -11,11 +11,12 @@ import msgspec
 
 from detnewton.cache.matrix_memory import find_vector_error
 from detnewton.cache.pipeline import SplitPipeline
-from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
+from detnewton.concurrency.tasks import run_in_background, run_in_daemon_thread, run_until_first_exit, wait_for_event
 from detnewton.datasets.fingerprint_cache import FingerprintCache
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.transport.uplink import Link, Uplink
 from detnewton.nodes.worker.inventory import Storage
+from detnewton.nodes.worker.listing_requests import ListingResponder
 from detnewton.nodes.worker.processors import Processors
 from detnewton.nodes.worker.refresh import SummaryRefresh
 from detnewton.nodes.worker.session import Session
@@ -35,8 +36,10 @@ class WorkerService:
     """Create it on the event loop. Every message passes through `uplink.send_message`."""
 
     def __init__(self, storage: Storage, memory_limit: int, thread_count: int, preload: Preload | None = None) -> None:
+        self._listings = ListingResponder(storage, lambda report: self.uplink.send_message(report))
         self.uplink: Uplink = Uplink(
             self,
+            on_listing_request=self._listings.add_request,
             accepts_vectors=lambda byte_count: find_vector_error(byte_count, memory_limit) is None,
         )
         self._loop = asyncio.get_running_loop()
@@ -116,8 +119,9 @@ class WorkerService:
                 slot.apply_event(lambda session: session.handle_acknowledgement(acknowledgement))
 
     async def run(self) -> None:
-        await run_in_daemon_thread(warm_up_kernels)
-        await run_until_first_exit(self._run_slots(), self._use_idle_time())
+        async with run_in_background(self._listings.run()):
+            await run_in_daemon_thread(warm_up_kernels)
+            await run_until_first_exit(self._run_slots(), self._use_idle_time())
 
     async def drain_session(self, notice_seconds: float) -> None:
         """Hand the splits over. Return when the present assignments have ended, or after `notice_seconds`."""

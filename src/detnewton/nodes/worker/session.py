@@ -62,8 +62,6 @@ class SessionMemory:
     """By key: of the summaries that the leader has accepted."""
     file_inventory_digests: dict[str, str] = field(default_factory=dict)
     """By snapshot: those of the last inventory."""
-    fingerprint_digests: dict[str, str] = field(default_factory=dict)
-    """By snapshot: those that were sent since its file inventory was last sent in full."""
 
 
 @dataclass
@@ -92,10 +90,6 @@ class Session:
         while memory.unconfirmed_keys:
             memory.splits.pop(memory.unconfirmed_keys.pop(), None)
         self.assignment = assignment
-        self.listing_request = ""
-        """As in `Inventory`, for the next listing."""
-        self.copied_snapshots: set[str] = set()
-        """Those whose files are in the root's path, but of which the leader needs the fingerprints."""
         self._worker = worker
         self._engine = engine
         self._memory = memory
@@ -184,10 +178,6 @@ class Session:
         if reason is RejectionReason.NOT_ANNOUNCED:
             self._memory.content_hashes, self._memory.file_inventory_digests = {}, {}
             self._send_inventory()
-        if reason is RejectionReason.UNVERIFIED_COPIES:
-            self.copied_snapshots.add(rejection.detail)
-        if reason is RejectionReason.OUTDATED_LISTING:
-            self.listing_request = rejection.detail
         if reason is RejectionReason.DUPLICATE_WORKER:
             self.handle_acknowledgement(rejection)
         elif part and reason in (RejectionReason.NOT_ANNOUNCED, RejectionReason.STALE_ALLOCATION):
@@ -281,21 +271,12 @@ class Session:
         keys = sorted({*inventory.cached_keys, *(self._keys[index] for index in self._splits or ())})
         message = replace(inventory, file_inventories=items, cached_keys=keys, sequence_number=next(_SEQUENCE_NUMBERS))
         self._send_message(message, False)
-        digests = self._memory.fingerprint_digests.items()
-        self._memory.fingerprint_digests = {
-            name: value for name, value in digests if name in known and name in file_inventories
-        }
         self._send_fingerprints()
 
     def _send_fingerprints(self) -> None:
-        known = self._memory.fingerprint_digests
-        items = {
-            snapshot: replace(item, shards=None) if known.get(snapshot) == item.digest else item
-            for snapshot, item in self._fingerprints.items()
-        }
-        known.update((snapshot, item.digest) for snapshot, item in items.items())
-        if items:
-            report = FingerprintReport(retrain_id=self.assignment.retrain_id, worker=self._worker, snapshots=items)
+        if self._fingerprints:
+            retrain_id, snapshots = self.assignment.retrain_id, self._fingerprints.copy()
+            report = FingerprintReport(retrain_id=retrain_id, worker=self._worker, snapshots=snapshots)
             self._send_message(replace(report, sequence_number=next(_SEQUENCE_NUMBERS)), False)
 
     def _list_tasks(self, allocation: Allocation, request: RoundRequest) -> dict[Attempt, Task]:

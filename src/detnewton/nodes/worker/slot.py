@@ -26,7 +26,6 @@ from detnewton.nodes.worker.session import Session, SessionMemory
 from detnewton.training.retrain.messages import (
     Assignment,
     Rejection,
-    RejectionReason,
     RoundRequest,
     WorkerMessage,
 )
@@ -108,10 +107,6 @@ class WorkerSlot:
 
     def handle_rejection(self, rejection: Rejection) -> None:
         self.apply_event(lambda session: session.handle_rejection(rejection))
-        if rejection.reason is RejectionReason.UNVERIFIED_COPIES:
-            self.has_new_files.set()
-        if rejection.reason is RejectionReason.OUTDATED_LISTING:
-            self._needs_listing.set()
 
     def has_retrain(self, retrain_id: str) -> bool:
         return self._session is not None and self._session.assignment.retrain_id == retrain_id
@@ -132,7 +127,12 @@ class WorkerSlot:
     async def preload_window(self, preload: Preload) -> None:
         snapshots, settings, backoff = preload.snapshots, preload.data_settings, Backoff()
         assignment = Assignment(
-            retrain_id="", epoch=0, snapshots=snapshots, data_settings=settings, needs_feature_names=True
+            retrain_id="",
+            epoch=0,
+            snapshots=snapshots,
+            data_settings=settings,
+            needs_feature_names=True,
+            worker_listed_snapshots=snapshots if self._storage.is_private else [],
         )
         host = self._replace_host(assignment)
         while not host.listing.feature_names and not isinstance(host.listing.find_error(), InputError):
@@ -143,11 +143,11 @@ class WorkerSlot:
         self._pipeline.close_slot(self._name)
         file_count = len(host.listing.snapshots[snapshots[0]].files or ())
         logger.info("preloading", extra={"snapshot": snapshots[0], "file_count": file_count})
-        if self._storage.is_private:
+        if self._storage.is_private and self._storage.identity.is_designated:
             while host.list_preloading_files():
                 await asyncio.sleep(_FINGERPRINT_POLL_SECONDS)
             fingerprints = self._resources.fingerprints
-            await run_in_daemon_thread(poll_reports, fingerprints, assignment, host.listing, snapshots, ())
+            await run_in_daemon_thread(poll_reports, fingerprints, assignment, host.listing, True, ())
 
     async def _wait_for_change(self) -> None:
         await self._has_changed.wait()
@@ -198,7 +198,7 @@ class WorkerSlot:
             self._report_inventory(session, host, cached_keys)  # A new leader need not wait for another listing.
         while True:
             self._needs_listing.clear()
-            start_time, listing_request = time.monotonic(), session.listing_request
+            start_time = time.monotonic()
             listing = await run_in_daemon_thread(self._storage.list_window, assignment, host.listing, host.has_failures)
             if session is not self._session:
                 return
@@ -207,13 +207,11 @@ class WorkerSlot:
                 logger.warning("cannot list the snapshot: %s", describe_error(error))
             host.listing = listing
             cached_keys = self._find_cached_keys(host, True) if cached_keys is None else cached_keys
-            self._report_inventory(session, host, cached_keys, listing_request)
+            self._report_inventory(session, host, cached_keys)
             delay_seconds = _COMPLETE_LISTING_SECONDS if listing.is_complete else backoff.draw_delay()
             await wait_for_event(self._needs_listing, max(delay_seconds, pause_seconds))
 
-    def _report_inventory(
-        self, session: Session, host: SplitHost, cached_keys: list[int], listing_request: str = ""
-    ) -> None:
+    def _report_inventory(self, session: Session, host: SplitHost, cached_keys: list[int]) -> None:
         listing, error = host.listing, host.listing.find_error()
         session.set_inventory(
             Inventory(
@@ -221,8 +219,6 @@ class WorkerSlot:
                 assignment_number=session.assignment.number,
                 worker=self._storage.identity.name,
                 file_inventories=[item.file_inventory for item in listing.snapshots.values()],
-                repeated_snapshots=listing.repeated_snapshots,
-                listing_request=listing_request,
                 cached_keys=cached_keys,
                 feature_names=listing.feature_names,
                 unselected_names=listing.unselected_names,
@@ -244,15 +240,12 @@ class WorkerSlot:
             await wait_for_event(self.has_new_files, timeout_seconds)
             self.has_new_files.clear()
             listing, start_time = host.listing, time.monotonic()
-            snapshots = [
-                name for name in listing.snapshots if self._storage.is_private or name in session.copied_snapshots
-            ]
             reports, is_complete = await run_in_daemon_thread(
                 poll_reports,
                 self._resources.fingerprints,
                 session.assignment,
                 listing,
-                snapshots,
+                self._storage.identity.is_designated,
                 host.list_preloading_files(),
             )
             pause_seconds = _compute_pause(start_time, is_complete)

@@ -4,22 +4,16 @@ from collections.abc import Callable
 
 from detnewton.datasets.fingerprint import read_hashed_ranges, read_missing_pages
 from detnewton.datasets.fingerprint_cache import FingerprintCache, FingerprintRequest, FingerprintResult
-from detnewton.datasets.listing import DataLocation, compute_change_digest, list_snapshot_files
 from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import InputError
 from detnewton.formats.block_lists import HashBlock, find_hash_pages, parse_blocks
 from detnewton.formats.fingerprints import (
     PAGED_PREFIX,
-    SAMPLED_PREFIX,
-    SHARD_PREFIX,
     combine_fingerprints,
-    has_same_samples,
     is_sequential,
 )
 from detnewton.loading.split_reader import SplitSource
-from detnewton.nodes.worker.failures import InvalidShardError
-from detnewton.nodes.worker.fingerprints import build_shard_request
-from detnewton.readers.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
+from detnewton.readers.errors import DataUnavailableError
 from detnewton.readers.parquet.byte_ranges import clear_footer_cache
 from detnewton.readers.stores.downloads import plan_requests
 from detnewton.readers.stores.page_hashes import PageHashes
@@ -33,8 +27,6 @@ class SplitVerification:
     def __init__(
         self,
         cache: FingerprintCache,
-        location: DataLocation,
-        label: str,
         source: SplitSource,
         copy_digest: int | None,
         needs_whole_files: bool = False,
@@ -43,7 +35,7 @@ class SplitVerification:
 
         With `needs_whole_files`, a preload also hashes the columns that it does not decode.
         """
-        self._cache, self._location, self._label, self._source = cache, location, label, source
+        self._cache, self._source = cache, source
         self._copy_digest, self._needs_whole_files = copy_digest, needs_whole_files
         self._page_hashes: list[PageHashes] = []
         self._passed_digest: int | None = None
@@ -88,16 +80,14 @@ class SplitVerification:
             return
         files = self._source.files
         if not self._has_fingerprints():
-            requests = [FingerprintRequest((file,), is_sequential=True) for file in files]
+            requests = [FingerprintRequest(file, is_sequential=True) for file in files]
             if not self._compare_results(requests, self._has_digest):
                 self._cache.add_mismatches(requests)
                 raise DataUnavailableError(f"{self._describe_files()}: this copy is not the verified one")
             return
         mismatches = {}
         for index, (file, expected) in enumerate(zip(files, self._list_fingerprints(), strict=True)):
-            if expected.startswith(SHARD_PREFIX):
-                self._verify_shard(expected)
-            elif expected and (request := self._find_mismatch(file, expected)):
+            if expected and (request := self._find_mismatch(file, expected)):
                 mismatches[self._source.split.files[index].path] = request
         if mismatches:
             self._cache.add_mismatches(mismatches.values())
@@ -115,7 +105,7 @@ class SplitVerification:
         """Pass the results to `is_expected`. Hash remote files again after a new mismatch."""
         if is_expected(*map(self._require_result, requests)):
             return True
-        if all(item.files[0].is_local or self._cache.get_mismatch(item.files[0]) == item for item in requests):
+        if all(item.file.is_local or self._cache.get_mismatch(item.file) == item for item in requests):
             return False
         clear_footer_cache()
         for request in requests:
@@ -141,7 +131,7 @@ class SplitVerification:
             self._list_fingerprints()[index],
             self._has_fingerprints(),
         )
-        if has_fingerprints and (not expected or expected.startswith((SAMPLED_PREFIX, SHARD_PREFIX))):
+        if has_fingerprints and not expected:
             if file.is_local:
                 return None
             hashes = self._page_hashes[index]
@@ -149,7 +139,7 @@ class SplitVerification:
             read_hashed_ranges(file.count_reads(self._cache.count_bytes), hashes, ranges, report_progress)
             return not hashes.has_conflict
         result = self._require_result(
-            FingerprintRequest((file,), is_sequential=not has_fingerprints or is_sequential(expected))
+            FingerprintRequest(file, is_sequential=not has_fingerprints or is_sequential(expected))
         )
         blocks = list(parse_blocks(result.block_list)) or [_build_whole_block(file.size, result.fingerprint)]
         return self._compare_blocks(index, blocks, report_progress)
@@ -214,29 +204,11 @@ class SplitVerification:
 
     def _find_mismatch(self, file: DataFile, expected: str) -> FingerprintRequest | None:
         """Return the request whose result contradicts `expected`, if there is one."""
-        if expected.startswith(SAMPLED_PREFIX):
-            request = FingerprintRequest((file,), sampled_label=self._label)
-            is_equal = self._compare_results([request], lambda item: has_same_samples(item.fingerprint, expected))
-        else:
-            request = FingerprintRequest((file,), is_sequential=is_sequential(expected))
-            is_equal = self._compare_results(
-                [request], lambda item: expected in (item.fingerprint, item.sequential_fingerprint)
-            )
-        return None if is_equal else request
-
-    def _verify_shard(self, fingerprint: str) -> None:
-        expected, _, listing_digest = fingerprint.removeprefix(SHARD_PREFIX).rpartition(":")
-        source = self._source
-        entry, file = next(
-            pair for pair in zip(source.split.files, source.files, strict=True) if pair[0].fingerprint == fingerprint
+        request = FingerprintRequest(file, is_sequential=is_sequential(expected))
+        is_equal = self._compare_results(
+            [request], lambda item: expected in (item.fingerprint, item.sequential_fingerprint)
         )
-        files = {entry: file}
-        if entry.path.count("/") > entry.shard.count("/"):
-            files = list_snapshot_files(self._location, source.snapshot, site=entry.site or None, shard=entry.shard)
-        if compute_change_digest(files) != listing_digest:
-            raise DataUnavailableError(f"shard {entry.shard!r}: {FILE_CHANGED_MESSAGE}")
-        if not self._compare_results([build_shard_request(files.values())], lambda item: item.fingerprint == expected):
-            raise InvalidShardError(f"shard {entry.shard!r} {_MISMATCH_MESSAGE}")
+        return None if is_equal else request
 
     def _require_result(self, request: FingerprintRequest) -> FingerprintResult:
         if not (result := self._cache.compute_result(request)).fingerprint:

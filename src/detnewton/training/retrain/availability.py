@@ -6,7 +6,7 @@ from functools import cache
 
 import numpy as np
 
-from detnewton.training.scheduler.readers import Volume, list_shard_names
+from detnewton.training.scheduler.readers import Volume
 from detnewton.training.scheduler.scheduler import Scheduler
 from detnewton.training.scheduler.workers import Worker
 
@@ -67,7 +67,7 @@ def classify_splits(
         if worker.is_connected and (worker.has_pending_copies or not worker.inventory):
             status = _classify_unverified_worker(worker, remaining_seconds, min_progress_time)
             pool_status = max(pool_status, status) if worker.shard is None else pool_status
-            shard_statuses |= {name: max(status, shard_statuses.get(name, status)) for name in list_shard_names(worker)}
+            shard_statuses |= {name: max(status, shard_statuses.get(name, status)) for name in worker.shard_names}
     for index in np.flatnonzero(statuses == SplitStatus.UNAVAILABLE).tolist() if pool_status or shard_statuses else ():
         if index not in readers.failures:
             shard = table.shards[table.shard_indices[index]].shard

@@ -1,110 +1,91 @@
-"""Applies the verification of copies to one retrain: a worker's file inventories have only the copies that it may
-load.
-"""
+"""Applies the holders of a window's snapshots to one retrain: what the leader hashes, awaits and seals again."""
 
-from collections.abc import Collection, Iterable, Iterator
+import math
+from collections.abc import Iterable
 
+import numpy as np
 from msgspec.structs import replace
 
 from detnewton.errors import InputError
-from detnewton.formats.codec import compute_digest, encode_value
-from detnewton.formats.content_digests import compute_content_digest
 from detnewton.formats.fingerprints import combine_fingerprints
-from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.settings import TimingSettings
 from detnewton.formats.splits import FileEntry, Split
-from detnewton.training.scheduler.comparison import SnapshotComparison
-from detnewton.training.scheduler.messages import Allocation, FingerprintReport, SnapshotFingerprints
-from detnewton.training.scheduler.shard_verification import RootHash
+from detnewton.training.scheduler.holders import Holders, RootHash
+from detnewton.training.scheduler.messages import Allocation, FileInventory, FingerprintReport
 from detnewton.training.scheduler.split_table import SplitTable
 from detnewton.training.scheduler.workers import Worker
 
 MAX_ROOT_BYTE_COUNT = 32 * 2**30
 """The leader hashes at most this much for one retrain. Cached fingerprints count, or a failover could fail it."""
 _LIMIT_TEXT = f"{MAX_ROOT_BYTE_COUNT // 2**30} GiB"
+_RESEAL_INTERVAL_SECONDS = 5.0
+"""While an inventory keeps contradicting the seal, although a reseal has not replaced that."""
+_HASH_INTERVAL_SECONDS = 1.0
+"""Between two saves of the designated workers' hashes, each of which is a commit."""
 
 
 class CopyCheck:
-    def __init__(
-        self,
-        comparisons: list[SnapshotComparison],
-        known_reports: dict[str, dict[str, SnapshotFingerprints]],
-        workers: dict[str, Worker],
-        timing: TimingSettings,
-        submit_time: float,
-    ) -> None:
-        """`comparisons` are by age. `known_reports` are by worker and snapshot, and spare sending one again."""
-        self.comparisons = comparisons
-        self.pending_workers: set[Worker] = set()
-        """The connected workers that have a copy which is neither verified nor rejected."""
-        self.has_new_verifications = False
-        self.new_registrations: list[SnapshotRegistration] = []
-        """The caller clears `has_new_verifications` and `new_registrations`."""
-        self._known_reports = known_reports
+    def __init__(self, holders: list[Holders], workers: dict[str, Worker], timing: TimingSettings) -> None:
+        """`holders` are by age."""
+        self.holders = holders
+        self.pending_times: dict[Worker, float] = {}
+        """By connected worker with a copy that is neither usable nor rejected: since when it has had one."""
         self._workers = workers
         self._timing = timing
-        self._deadline = submit_time + timing.deadline_seconds
-        self._has_unlisted_shards = not all(item.catalog.is_listed for item in comparisons)
         self._changed_workers: set[Worker] = set()
-        self._pending_times: dict[Worker, float] = {}
         self._has_awaited_files = False
-        self._may_lack_files = False
-        self._root_files: dict[tuple[int, FileEntry], None] = {}
-        """With their ages: those that the leader must hash, or has hashed."""
-        self._requested_files: set[tuple[int, FileEntry]] = set()
+        self._requested_indices: list[set[int]] = [set() for _ in holders]
+        """By age: the root's files that the leader has been asked to hash."""
         self._has_new_root_files = False
+        self._unsealed_workers: set[Worker] = set()
+        """The connected ones with `Holding.needs_reseal`."""
+        self._reseal_time = -math.inf
+        self._changed_standbys: set[Worker] = set()
+        """Those whose holdings have changed since `take_source_hashes` last returned their shards."""
+        self._hash_time = -math.inf
 
-    def add_inventory(self, worker: Worker) -> list[str]:
-        """Return the snapshots that it has found in the root's path, but whose files are not those of the root."""
-        snapshots, repeated_snapshots = [], worker.inventory.repeated_snapshots if worker.inventory else []
-        self.comparisons[0].schema_paths[worker] = worker.inventory.schema_paths if worker.inventory else []
-        for comparison, file_inventory in zip(self.comparisons, worker.file_inventories, strict=True):
-            comparison.set_file_inventory(worker, file_inventory, comparison.catalog.snapshot in repeated_snapshots)
-            if file_inventory.is_root_path and worker in comparison.file_inventories:
-                snapshots.append(comparison.catalog.snapshot)
-        known, names = self._known_reports.get(worker.name, {}), [item.catalog.snapshot for item in self.comparisons]
-        self._known_reports[worker.name] = {name: known[name] for name in names if name in known}
-        self._restrict_worker(worker)
-        if any(worker in comparison.file_inventories for comparison in self.comparisons):
-            self._changed_workers.add(worker)
-        self._has_new_root_files = bool(self._root_files)
-        return snapshots
+    def add_inventory(self, worker: Worker, file_inventories: list[FileInventory]) -> None:
+        for holders, file_inventory in zip(self.holders, file_inventories, strict=True):
+            holders.set_inventory(worker, file_inventory)
+        self._set_holdings(worker)
+        self._changed_workers.add(worker)
 
-    def add_report(self, worker: Worker, report: FingerprintReport) -> bool:
-        """Return False if it refers to an inventory or to fingerprints that are unknown."""
-        if worker.inventory is None:
-            return False
-        known = self._known_reports.setdefault(worker.name, {})
-        for comparison in self.comparisons:
-            if (item := report.snapshots.get(snapshot := comparison.catalog.snapshot)) is None:
-                continue
-            if item.shards is not None:
-                known[snapshot] = item
-            if (
-                worker in comparison.file_inventories
-                and item.file_inventory_digest == comparison.file_inventories[worker].digest
-            ):
-                if snapshot not in known or known[snapshot].digest != item.digest:
-                    return False
-                if worker not in comparison.reports:
-                    self._changed_workers.add(worker)
-                comparison.set_report(worker, known[snapshot])
-        return True
+    def add_report(self, worker: Worker, report: FingerprintReport) -> None:
+        for holders in self.holders:
+            if item := report.snapshots.get(holders.files.catalog.snapshot):
+                holders.set_report(worker, item)
 
     def record_connection_change(self, worker: Worker) -> None:
-        for comparison in self.comparisons:
-            comparison.revisit_worker(worker)
+        self._changed_workers.add(worker)
 
-    def update_verifications(self, now: float) -> list[Worker]:
-        """Return the workers whose file inventories may have changed."""
-        changes = [workers for item in self.comparisons if (workers := item.update_verifications()) is not None]
-        if changes:
-            self._summarize_verifications(now)
-        workers, self._changed_workers = self._changed_workers.union(*changes), set()
-        changed_workers = sorted((worker for worker in workers if worker.inventory), key=lambda worker: worker.name)
-        for worker in changed_workers:
-            self._restrict_worker(worker)
-        return changed_workers
+    def update_holdings(self, now: float) -> list[Worker]:
+        """Return the workers with an inventory whose `holdings` it has replaced."""
+        replaced = set[Worker]().union(*(holders.update_holdings() for holders in self.holders))
+        for worker in replaced:
+            self._set_holdings(worker)
+        changed, self._changed_workers = self._changed_workers | replaced, set()
+        for worker in changed:
+            self._update_waits(worker, now)
+        if changed:
+            self._has_new_root_files = any(holders.copied_root_indices for holders in self.holders)
+            self._has_awaited_files = bool(self.pending_times) and any(map(Holders.has_awaited_files, self.holders))
+        return sorted((worker for worker in replaced if worker.inventory), key=lambda worker: worker.name)
+
+    def take_unsealed_names(self, now: float) -> list[str]:
+        """Return the designated workers with files that the seal lacks, if a reseal is due."""
+        if not self._unsealed_workers or now < self._reseal_time:
+            return []
+        self._reseal_time = now + _RESEAL_INTERVAL_SECONDS
+        return sorted(worker.name for worker in self._unsealed_workers)
+
+    def take_source_hashes(self, now: float) -> dict[str, dict[str, dict[str, str]]]:
+        """Return `ShardListing.fingerprints` by catalog digest and shard, for the shards whose standbys need them."""
+        if not self._changed_standbys or now < self._hash_time:
+            return {}
+        shards = tuple(name for worker in self._changed_standbys for name in worker.shard_names)
+        self._changed_standbys, self._hash_time = set(), now + _HASH_INTERVAL_SECONDS
+        hashes = {holders.files.catalog.digest: holders.list_source_hashes(shards) for holders in self.holders}
+        return {digest: item for digest, item in hashes.items() if item}
 
     def take_requested_files(self, now: float) -> list[tuple[str, FileEntry]]:
         """Return the root's files that the leader should hash from now on, with their snapshots.
@@ -113,148 +94,88 @@ class CopyCheck:
         """
         if not self._has_new_root_files:
             return []
-        items: Collection[tuple[int, FileEntry]] = self._root_files
-        if sum(file.byte_count for _, file in items) > MAX_ROOT_BYTE_COUNT:
-            items = dict.fromkeys(self._iterate_files_without_root_reader(items))
-            if (byte_count := sum(file.byte_count for _, file in items)) > MAX_ROOT_BYTE_COUNT:
-                if self._list_unlisted_workers(now, self._timing.minor_timeout_seconds):
-                    return []
-                raise InputError(
-                    f"the workers have their own copies of {byte_count / 2**30:.1f} GiB that no manifest verifies, and "
-                    f"the leader hashes at most {_LIMIT_TEXT}: run `detnewton manifest SNAPSHOT_DIRECTORY --write` for "
-                    f"each snapshot of the window (first: {self.comparisons[next(iter(items))[0]].catalog.snapshot!r})"
-                )
-            for age, file in self._root_files.keys() - items - self._requested_files:
-                self.comparisons[age].set_root_hash(file, RootHash(error=f"above {_LIMIT_TEXT}, that needs a manifest"))
-        self._has_new_root_files = False
-        added = [item for item in items if item not in self._requested_files]
-        self._requested_files.update(added)
-        pairs = ((self.comparisons[age], file) for age, file in added)
-        return [(item.catalog.snapshot, file) for item, file in pairs if file not in item.root_hashes]
+        copied = needed = [np.array(sorted(holders.copied_root_indices), np.intp) for holders in self.holders]
+        if self._count_bytes(copied) > MAX_ROOT_BYTE_COUNT:
+            needed = list(map(Holders.find_files_without_source_reader, self.holders, copied))
+        if (byte_count := self._count_bytes(needed)) > MAX_ROOT_BYTE_COUNT:
+            if self._is_inventory_awaited(now):
+                return []
+            first = next(holders for holders, indices in zip(self.holders, needed, strict=True) if len(indices))
+            raise InputError(
+                f"the workers have their own copies of {byte_count / 2**30:.1f} GiB that no manifest verifies, and "
+                f"the leader hashes at most {_LIMIT_TEXT}: run `detnewton manifest SNAPSHOT_DIRECTORY --write` for "
+                f"each snapshot of the window (first: {first.files.catalog.snapshot!r})"
+            )
+        self._has_new_root_files, requested = False, []
+        for age, holders in enumerate(self.holders):
+            entries, known = holders.files.entries, self._requested_indices[age]
+            added = sorted(set(needed[age].tolist()) - known)
+            known.update(added)
+            snapshot = holders.files.catalog.snapshot
+            requested += [(snapshot, entries[index]) for index in added if entries[index] not in holders.root_hashes]
+            for index in holders.copied_root_indices - known:
+                holders.set_root_hash(entries[index], RootHash(error=f"above {_LIMIT_TEXT}, that needs a manifest"))
+        return requested
 
     def is_plan_delayed(self, now: float) -> bool:
-        """A plan waits briefly for every verification, and up to the straggler timeout for a file's first verified
-        copy.
-        """
+        """A plan waits briefly for every pending copy, and up to the straggler timeout for a file's first holder."""
         timing = self._timing
         timeout = timing.straggler_timeout_seconds if self._has_awaited_files else timing.disconnect_grace_seconds
-        return any(now < start_time + timeout for start_time in self._pending_times.values())
+        return any(now < start_time + timeout for start_time in self.pending_times.values())
 
     def has_pending_copy(self, table: SplitTable, indices: Iterable[int], now: float) -> bool:
         """Return whether a copy in the shard of one of `indices` is pending, for less than the straggler timeout."""
         start_time = now - self._timing.straggler_timeout_seconds
-        for index in indices if self.pending_workers else ():
-            verifications, shard = (
-                self.comparisons[table.get_age(index)].verifications,
-                table.shards[table.shard_indices[index]],
-            )
-            workers = (
-                worker
-                for name in shard.names
-                if name in verifications
-                for worker in verifications[name].pending_workers
-            )
-            if any(self._pending_times[worker] > start_time for worker in workers):
+        workers = [worker for worker, pending_time in self.pending_times.items() if pending_time > start_time]
+        for index in indices if workers else ():
+            age, names = table.get_age(index), table.shards[table.shard_indices[index]].names
+            files = self.holders[age].files
+            pending = np.concatenate([worker.holdings[age].pending_indices for worker in workers])
+            if np.isin(files.shard_indices[pending], files.find_shard_indices(names)).any():
                 return True
         return False
 
-    def list_awaited_names(self, now: float) -> set[str]:
-        """Return the names of the workers without whose listing no round closes.
-
-        A designated worker may have other files than its registration. Those of a trusted pool may have other copies
-        that match a manifest without hashes. They are not awaited past the deadline, because a yield reconnects them.
-        """
-        registries = (comparison.registry for comparison in self.comparisons)
-        names = {item.registrations[shard].worker for item in registries for shard in item.awaited_shards}
-        if self._may_lack_files and now < self._deadline:
-            workers = self._list_unlisted_workers(now, self._timing.straggler_timeout_seconds)
-            names.update(worker.name for worker in workers if worker.shard is None)
-        return names
-
-    def compute_expected_digest(self, worker: Worker, age: int, split: Split) -> int:
-        """Return `Task.fingerprint_digest`. No copy matches it while an expected fingerprint is unknown."""
-        comparison = self.comparisons[age]
-        if worker in comparison.root_readers:
-            return 0
-        return combine_fingerprints(map(comparison.get_expected_fingerprint, split.files))
+    def compute_expected_digest(self, age: int, split: Split) -> int:
+        """Return the `Task.fingerprint_digest` of a copy."""
+        return combine_fingerprints(map(self.holders[age].get_content_hash, split.files))
 
     def attach_fingerprints(self, allocation: Allocation) -> Allocation:
         """Return `allocation` with the fingerprints and blocks that its worker compares its reads with."""
+        worker = self._workers[allocation.worker]
         fingerprints = {
-            task.key: self.comparisons[task.age].list_fingerprints(self._workers[allocation.worker], task.split)
+            task.key: self.holders[task.age].list_fingerprints(worker, task.split)
             for task in allocation.tasks
-            if task.split and (task.fingerprint_digest or self.comparisons[task.age].catalog.block_lists)
+            if task.split and (task.fingerprint_digest or self.holders[task.age].files.catalog.block_lists)
         }
         return replace(allocation, fingerprints=fingerprints)
 
     def contradicts_table(self, table: SplitTable) -> bool:
-        if any(map(SnapshotComparison.has_other_byte_counts, self.comparisons, table.tables)):
-            return True
-        return self._has_unlisted_shards and any(
-            map(SnapshotComparison.contradicts_table, self.comparisons, table.tables)
-        )
+        return any(item.catalog_key != h.table_key for h, item in zip(self.holders, table.tables, strict=True))
 
-    def compute_content_digest(self) -> str:
-        """Return a digest of the files' content that only workers have stated, or "" if there is none."""
-        return compute_content_digest([comparison.list_worker_fingerprints() for comparison in self.comparisons])
+    def _set_holdings(self, worker: Worker) -> None:
+        worker.holdings = [holders.holdings[worker] for holders in self.holders]
+        worker.has_unusable_files = any(holding.has_unusable_files for holding in worker.holdings)
+        if worker.is_standby and any(holding.count_bytes() for holding in worker.holdings):
+            self._changed_standbys.add(worker)
 
-    def is_content_confirmed(self) -> bool:
-        """Return whether every registration defines its shard's files, and has lost none."""
-        registries = (comparison.registry for comparison in self.comparisons)
-        items = (registry.get_registration(shard) for registry in registries for shard in registry.registrations)
-        return all(item and not item.lost_paths for item in items)
+    def _update_waits(self, worker: Worker, now: float) -> None:
+        holdings = worker.holdings if worker.is_connected and worker.inventory else []
+        if any(len(holding.pending_indices) for holding in holdings):
+            self.pending_times.setdefault(worker, now)
+        else:
+            self.pending_times.pop(worker, None)
+        if not any(holding.needs_reseal for holding in holdings):
+            self._unsealed_workers.discard(worker)
+        elif worker not in self._unsealed_workers:
+            self._unsealed_workers.add(worker)
+            self._reseal_time = now
+        worker.has_pending_copies = worker in self.pending_times or worker in self._unsealed_workers
 
-    def _summarize_verifications(self, now: float) -> None:
-        self.pending_workers, self._may_lack_files, awaited_files = set(), False, []
-        root_files, self.has_new_verifications = self._root_files, True
-        self._root_files = {}
-        for age, comparison in enumerate(self.comparisons):
-            if registration := comparison.registry.take_update():
-                self.new_registrations.append(registration)
-            is_trusting = comparison.registry.context.trusts_unverified_copies
-            for verification in comparison.verifications.values():
-                self.pending_workers |= verification.pending_workers
-                self._may_lack_files |= verification.may_lack_files and is_trusting
-                awaited_files += [(age, file) for file in verification.awaited_files]
-                self._root_files.update(((age, file), None) for file in verification.root_files)
-        self._has_new_root_files |= self._root_files != root_files
-        self._has_awaited_files = any(self._iterate_files_without_root_reader(awaited_files))
-        self._pending_times = {worker: self._pending_times.get(worker, now) for worker in self.pending_workers}
-        for worker in self._workers.values():
-            worker.has_pending_copies = worker in self.pending_workers
+    def _count_bytes(self, indices: list[np.ndarray]) -> int:
+        """`indices` are by age."""
+        return sum(int(h.files.byte_counts[item].sum()) for h, item in zip(self.holders, indices, strict=True))
 
-    def _iterate_files_without_root_reader(
-        self, items: Collection[tuple[int, FileEntry]]
-    ) -> Iterator[tuple[int, FileEntry]]:
-        sites, paths = set(), set[tuple[int, str]]()
-        for age, comparison in enumerate(self.comparisons if items else ()):
-            for worker, file_inventory in comparison.root_readers.items():
-                sites |= {(age, worker.site), (age, "")} if file_inventory.files is None else set()
-                paths.update((age, file.path) for file in file_inventory.files or ())
-        return ((age, file) for age, file in items if (age, file.site) not in sites and (age, file.path) not in paths)
-
-    def _list_unlisted_workers(self, now: float, timeout_seconds: float) -> list[Worker]:
-        """Return the connected workers whose inventory is still expected."""
-        start_time = now - timeout_seconds
-        return [
-            w for w in self._workers.values() if w.is_connected and not w.inventory and w.connection_time > start_time
-        ]
-
-    def _restrict_worker(self, worker: Worker) -> None:
-        worker.file_inventories, worker.rejected_copies, worker.has_unverified_copies = (
-            list(worker.file_inventories),
-            {},
-            False,
-        )
-        worker.stalled_copies = {}
-        for age, comparison in enumerate(self.comparisons):
-            if (file_inventory := comparison.file_inventories.get(worker)) is None:
-                continue
-            files = [file for file in file_inventory.files or () if comparison.is_verified(worker, file)]
-            if files != file_inventory.files:
-                digest = compute_digest(encode_value((file_inventory.digest, [file.path for file in files])))
-                file_inventory, worker.has_unverified_copies = replace(file_inventory, files=files, digest=digest), True
-                worker.rejected_copies[age] = comparison.find_rejections(worker)
-                if stalled := [file for file in worker.rejected_copies[age] if comparison.is_stalled(worker, file)]:
-                    worker.stalled_copies[age] = stalled
-            worker.file_inventories[age] = file_inventory
+    def _is_inventory_awaited(self, now: float) -> bool:
+        start_time = now - self._timing.minor_timeout_seconds
+        workers = self._workers.values()
+        return any(w.is_connected and not w.inventory and w.connection_time > start_time for w in workers)

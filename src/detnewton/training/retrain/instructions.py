@@ -2,7 +2,6 @@
 
 import msgspec
 
-from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import Outcome, RoundSummary
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.model import Model
@@ -43,31 +42,25 @@ class Fingerprint(msgspec.Struct, frozen=True):
     """With their snapshots."""
 
 
-class SaveRegistrations(msgspec.Struct, frozen=True):
-    """Replace each snapshot's stored value before the next commit. They are later `RetrainStart.registrations`."""
+class Reseal(msgspec.Struct, frozen=True):
+    """Have the designated workers list their shards again before any outcome. Other files need a new machine."""
 
-    registrations: list[SnapshotRegistration]
+    workers: list[str]
+    """Those whose inventories have files that the seal lacks."""
+
+
+class SaveHashes(msgspec.Struct, frozen=True):
+    """Add them to the stored seal, so that standbys can replace a designated worker under a later machine too."""
+
+    hashes: dict[str, dict[str, dict[str, str]]]
+    """`ShardListing.fingerprints`, by catalog digest and shard."""
 
 
 class CloseRound(msgspec.Struct, frozen=True):
-    """The round accepts no more contributions. Call `build_commit`, then `confirm_commit`, and save the commit.
-
-    If the commit has an outcome, call `check_listings` before `confirm_commit`.
-    """
+    """The round accepts no more contributions. Call `build_commit`, then `confirm_commit`, and save the commit."""
 
     has_new_rows: bool
     """It is the first to count one of its splits, whose file may have changed before it was read."""
-    content_digest: str = ""
-    """Of the files' content that only workers have stated. Empty if there is none."""
-    is_content_confirmed: bool = False
-    """All of that content has been listed since the request."""
-
-
-class ListingsChecked(msgspec.Struct, frozen=True):
-    """The result of `check_listings`."""
-
-    is_current: bool
-    """If False, the machine has discarded the closed round and its commit, and continues."""
 
 
 class Finish(msgspec.Struct, frozen=True):
@@ -76,9 +69,7 @@ class Finish(msgspec.Struct, frozen=True):
     outcome: Outcome
 
 
-Instruction = (
-    Allocate | Broadcast | Reply | Measure | Fingerprint | SaveRegistrations | CloseRound | ListingsChecked | Finish
-)
+Instruction = Allocate | Broadcast | Reply | Measure | Fingerprint | Reseal | SaveHashes | CloseRound | Finish
 
 
 class Commit(msgspec.Struct, frozen=True, kw_only=True):

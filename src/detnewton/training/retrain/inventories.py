@@ -13,8 +13,7 @@ from detnewton.formats.settings import TimingSettings
 from detnewton.model.id_types import StoredIdColumn
 from detnewton.objective.column_patterns import merge_columns
 from detnewton.training.retrain.coverage import Coverage
-from detnewton.training.scheduler.readers import Readers, list_shard_names
-from detnewton.training.scheduler.split_table import SplitTable
+from detnewton.training.scheduler.readers import Readers
 from detnewton.training.scheduler.workers import Worker
 
 _MOST_OUTSTANDING_SECONDS = 2.5
@@ -45,7 +44,7 @@ class InventoryWait:
         return not self._awaited_workers
 
     def is_over(self, workers: Collection[Worker], knows_files: bool, now: float) -> bool:
-        """Unless the leader `knows_files`, a late inventory may also add some, which replaces the plan."""
+        """Unless `knows_files`, files are packed and divided by their holders, so a late inventory costs more."""
         counts = Counter(worker.site for worker in self._awaited_workers if worker.is_connected)
         share, site_sizes = counts.total() / max(len(workers), 1), Counter(worker.site for worker in workers)
         grace = self._timing.straggler_grace_seconds
@@ -65,12 +64,12 @@ def check_inventory_errors(workers: Collection[Worker], readers: Readers, covera
     If that data has no bound, or other workers may read it, a majority of the connected workers must have one.
     """
     table, connected = readers.table, [worker for worker in workers if worker.is_connected]
-    inventories = {worker: worker.inventory for worker in connected if not worker.has_unverified_copies}
+    inventories = {worker: worker.inventory for worker in connected if not worker.has_unusable_files}
     errors = {worker: item.error for worker, item in inventories.items() if item and item.is_input_error}
     if not errors or any(_get_verified_names(worker) for worker in connected if worker not in errors):
         return
     has_majority = 2 * len(errors) > len(connected)
-    shard_names = {name for worker in errors for name in list_shard_names(worker)}
+    shard_names = {name for worker in errors for name in worker.shard_names}
     is_lost = np.array([shard.shard in shard_names for shard in table.shards], bool)[table.shard_indices]
     if has_majority:
         volumes = {volume for index in range(len(table)) for volume in readers.get_volumes(index)}
@@ -85,20 +84,21 @@ def check_inventory_errors(workers: Collection[Worker], readers: Readers, covera
         raise InputError(next(iter(errors.values())))
 
 
-def choose_feature_names(workers: Collection[Worker], table: SplitTable) -> list[str] | None:
+def choose_feature_names(workers: Collection[Worker], readers: Readers) -> list[str] | None:
     """Return the names that most bytes have, in their most common order; None until half of the data has a reader.
 
     With the setting `missing`, the other workers' names follow.
     """
+    table = readers.table
     weights = np.nan_to_num(table.declared_sizes[0]) + table.name_counts
-    if 2 * weights[table.find_shards(table.is_placeholder)].sum() > weights.sum():
+    if 2 * weights[~table.find_shards(~readers.find_unheld_splits())].sum() > weights.sum():
         return None
     byte_counts: Counter[tuple[str, ...]] = Counter()
     set_byte_counts: Counter[frozenset[str]] = Counter()
     ordered = sorted((worker for worker in workers if worker.is_connected), key=lambda worker: worker.name)
     for names, group in groupby(ordered, _get_verified_names):
         if names is not None:
-            sizes = (1 + sum(file.byte_count for file in worker.file_inventories[0].files or ()) for worker in group)
+            sizes = (1 + worker.holdings[0].count_bytes() for worker in group)
             byte_count = sum(sizes) * bool(names)
             byte_counts[tuple(names)] += byte_count
             set_byte_counts[frozenset(names)] += byte_count
@@ -124,6 +124,5 @@ def find_stored_id_columns(window: Window, workers: Collection[Worker]) -> list[
 def _get_verified_names(worker: Worker) -> list[str] | None:
     if worker.inventory is None:
         return None
-    paths = (file.path for file in worker.file_inventories[0].files or ())
-    is_verified = not (worker.has_unverified_copies and set(worker.inventory.schema_paths).isdisjoint(paths))
+    is_verified = not worker.has_unusable_files or worker.holdings[0].has_any_path(worker.inventory.schema_paths)
     return worker.inventory.feature_names if is_verified else None

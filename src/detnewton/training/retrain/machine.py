@@ -2,9 +2,11 @@
 
     inventories -> plan -> (profiles) -> (pilot) -> round -> commit -> round -> ... -> (renewal) -> finished
 
-A plan is a split table with its `Supervisor`. It is replaced only if the files turn out to be others, which starts the
-optimizer again at its best point. If a file's expected fingerprint has changed, the retrain starts again from its
-beginning. The optimizer computes each step. This module only sequences them.
+A plan is a split table with its `Supervisor`. The machine's files are sealed before it starts. A plan is replaced only
+if they must be packed otherwise, which starts the optimizer again at its best point. So does a checkpoint whose files
+are fewer. If one of those has changed, the retrain starts again from its beginning.
+
+The optimizer computes each step. This module only sequences them.
 """
 
 import math
@@ -12,6 +14,7 @@ from collections import deque
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import cached_property
 
 import msgspec
 import numpy as np
@@ -19,10 +22,10 @@ import numpy as np
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Window
 from detnewton.formats.codec import FORMAT_VERSION, compute_digest, encode_value
-from detnewton.formats.content_digests import compute_content_digest
-from detnewton.formats.registrations import RegistrationContext, SnapshotRegistration
+from detnewton.formats.content_digests import WorkerFiles, compute_content_digest, list_worker_files
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSettings
+from detnewton.formats.shard_listings import ShardListings
 from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.model import Model
 from detnewton.model.encoding import Encoding
@@ -40,10 +43,10 @@ from detnewton.training.retrain.instructions import (
     Fingerprint,
     Finish,
     Instruction,
-    ListingsChecked,
     Measure,
     Reply,
-    SaveRegistrations,
+    Reseal,
+    SaveHashes,
 )
 from detnewton.training.retrain.inventories import (
     check_inventory_errors,
@@ -58,12 +61,11 @@ from detnewton.training.retrain.profiling import EncodingCheck, LateFiles, Profi
 from detnewton.training.retrain.records import Checkpoint, Parent, RoundRecord
 from detnewton.training.retrain.round import Round
 from detnewton.training.retrain.supervisor import Assessment, Supervisor
-from detnewton.training.scheduler.comparison import keeps_expected_fingerprints
+from detnewton.training.scheduler.holders import Holders, RootHash
 from detnewton.training.scheduler.messages import PROGRESS_INTERVAL_SECONDS
 from detnewton.training.scheduler.planning import Planner
-from detnewton.training.scheduler.registry import ShardRegistry
 from detnewton.training.scheduler.scheduler import Scheduler
-from detnewton.training.scheduler.shard_verification import RootHash
+from detnewton.training.scheduler.snapshot_table import SnapshotTable
 from detnewton.training.scheduler.split_table import SplitTable
 from detnewton.training.scheduler.suspicion import RequestClock
 from detnewton.validation.ledger import compute_content_key
@@ -87,9 +89,8 @@ class RetrainStart:
     spec: RetrainSpec
     window: Window
     epoch: int
-    registrations: Mapping[str, SnapshotRegistration] = field(default_factory=dict)
-    """By snapshot: the stored ones."""
-    registration_context: RegistrationContext = field(default_factory=RegistrationContext)
+    shard_listings: Mapping[str, ShardListings] = field(default_factory=dict)
+    """`ShardSeal.listings`"""
     age_seconds: float = 0.0
     attempt: int = 1
     priority: int = 0
@@ -157,18 +158,13 @@ class RetrainMachine:
             searched_names=start.list_optional_served_names() if start.window.feature_names is None else [],
             report_seconds=max(timing.suspicion_factor * PROGRESS_INTERVAL_SECONDS, worker_count / _REPORTS_PER_SECOND),
             suspicion_factor=timing.suspicion_factor,
-            sampled_fingerprint_snapshots=[c.snapshot for c in catalogs if c.has_sampled_fingerprints],
-            shard_fingerprint_snapshots=[c.snapshot for c in catalogs if c.has_shard_fingerprints],
             sequential_fingerprint_snapshots=[c.snapshot for c in catalogs if c.has_sequential_fingerprints],
-            expected_fingerprint_snapshots=[c.snapshot for c in catalogs if c.has_expected_fingerprints],
+            worker_listed_snapshots=[c.snapshot for c in catalogs if c.worker_shards],
             has_local_steps=get_method(settings).uses_local_steps
             and not (get_method(settings).always_pools or settings.ids),
         )
-        registries = (
-            ShardRegistry(c, start.registrations.get(c.snapshot), start.registration_context) for c in catalogs
-        )
-        comparisons = list(map(planner.create_comparison, catalogs, registries))
-        self.members = Members(self.assignment, planner, comparisons, timing, self._submit_time, now)
+        holders = planner.create_holders(start.window, start.shard_listings)
+        self.members = Members(self.assignment, planner, holders, timing, self._submit_time, now)
         self._copies = self.members.copies
         self._instructions: deque[Instruction] = deque()
         self._unpacked_paths: set[str] = set()
@@ -184,7 +180,6 @@ class RetrainMachine:
         self._closed: ClosedRound | None = None
         """Set from the close of a round until its commit is confirmed."""
         self._built: tuple[CommitDraft, Parent] | None = None
-        self._is_checking_listings = False
         self._final_commit: RoundRecord | None = None
         self._is_over = False
         self._counted: tuple[str, int] | None = None
@@ -197,7 +192,7 @@ class RetrainMachine:
     def poll(self, now: float) -> Instruction | None:
         members = self.members
         if not self._instructions:
-            is_active = self._is_checking_listings or not (self._closed or self._is_over)
+            is_active = not (self._closed or self._is_over)
             if (now >= self._step_time or members.is_urgent) and is_active:
                 step_seconds = _STEP_SECONDS + _STEP_SECONDS_PER_WORKER * len(members.workers)
                 self._step_time = now + max(step_seconds, len(members.workers) / _REPORTS_PER_SECOND / 2)
@@ -206,7 +201,9 @@ class RetrainMachine:
                     self._resumed = self._resume_table()
                 if not (members.has_started or self._resumed):
                     settings = self.assignment.data_settings
-                    self._planner.prepare_tables(self._start.window, settings, len(members.workers))
+                    self._planner.prepare_tables(
+                        self._start.window, self._copies.holders, settings, len(members.workers)
+                    )
                 members.is_urgent, members.has_started = False, True
                 try:
                     self._advance_retrain(now)
@@ -226,9 +223,9 @@ class RetrainMachine:
     def set_file_fingerprints(self, results: Mapping[tuple[str, FileEntry], RootHash]) -> None:
         """Answer a `Fingerprint` instruction."""
         for (snapshot, file), result in results.items():
-            comparison = self._copies.comparisons[self.assignment.snapshots.index(snapshot)]
+            holders = self._copies.holders[self.assignment.snapshots.index(snapshot)]
             cause = result.error and f"the leader cannot read {result.error}"
-            comparison.set_root_hash(file, result._replace(error=cause))
+            holders.set_root_hash(file, result._replace(error=cause))
 
     def build_commit(self, version: int) -> CommitDraft:
         """Combine the closed round into `version`. Raise InputError if the data has no unique optimum."""
@@ -236,20 +233,6 @@ class RetrainMachine:
         published = self._final_commit.model if self._final_commit else None
         self._built = self._closed.build_commit(self._start.spec, version, published)
         return self._built[0]
-
-    def check_listings(self) -> bool:
-        """Have the designated workers list the closed round's files again. Return whether `ListingsChecked` follows."""
-        closed = self._closed
-        assert closed is not None, "no round is closed"
-        names = {response.contribution.worker for response in closed.inputs.responses}
-        is_started = self.members.confirmer.start_final_check(closed.table, closed.round.is_included, names)
-        self._is_checking_listings = self.members.is_urgent = is_started
-        return is_started
-
-    def record_request(self, request_revision: int) -> None:
-        """The retrain was requested again, which may announce a correction."""
-        for comparison in self._copies.comparisons:
-            comparison.record_request(request_revision)
 
     def confirm_commit(self) -> None:
         """Continue from the last built commit. After a published one, the renewal may follow.
@@ -269,24 +252,14 @@ class RetrainMachine:
 
     def get_progress(self, now: float) -> Progress:
         members = self.members
-        awaited_names = {worker.name for worker in self._copies.pending_workers} | self._copies.list_awaited_names(now)
+        awaited_names = {worker.name for worker in self._copies.pending_times}
         return members.reporter.build_progress(members.supervisor, self._assessment, awaited_names, now)
 
     def _advance_retrain(self, now: float) -> None:
         members = self.members
-        members.update_verifications(now)
-        if registrations := self._copies.new_registrations:
-            self._copies.new_registrations = []
-            self._instructions.append(SaveRegistrations(registrations))
-        if self._is_checking_listings:
-            if (is_current := members.confirmer.poll_final_check(members.needs_plan, now)) is not None:
-                self._is_checking_listings = False
-                if not is_current:
-                    self._closed = self._built = None
-                self._instructions.append(ListingsChecked(is_current))
-            return
-        if self._final_commit is None and (files := self._copies.take_requested_files(now)):
-            self._instructions.append(Fingerprint(files))
+        members.update_holdings(now)
+        if self._final_commit is None:
+            self._request_files(now)
         is_planning = members.needs_plan and self._final_commit is None
         knows_files = self._resumed is not None or all(self.assignment.change_digests)
         if is_planning and self._copies.is_plan_delayed(now):
@@ -323,6 +296,14 @@ class RetrainMachine:
             self._check_profiles(supervisor, members.profiles, self._assessment, now)
         elif self._round and not is_planning:
             self._check_round(supervisor, self._round, self._assessment, now)
+
+    def _request_files(self, now: float) -> None:
+        if files := self._copies.take_requested_files(now):
+            self._instructions.append(Fingerprint(files))
+        if names := self._copies.take_unsealed_names(now):
+            self._instructions.append(Reseal(names))
+        if hashes := self._copies.take_source_hashes(now):
+            self._instructions.append(SaveHashes(hashes))
 
     def _advance_pilot(self, supervisor: Supervisor, first: Round, now: float) -> None:
         """The pilot interrupts round 1, which then opens again at the pilot's point, with the rows loaded so far."""
@@ -396,13 +377,11 @@ class RetrainMachine:
         )
         table, layout_id = resumed or self._build_table(previous.layout_id if previous else "")
         old_table = previous.table if previous else self._resumed and self._resumed[0]
-        if old_table and not all(map(keeps_expected_fingerprints, table.tables, old_table.tables)):
-            self._parent = self._round = None  # The features, the encoding and the gate's sums may be a stale copy's.
         clock = RequestClock(self.assignment.report_seconds, self._timing.suspicion_factor, now)
         site_readers, placement = self._start.window.site_readers, self._planner.placement
         scheduler = Scheduler(table, workers, clock, self._copies.compute_expected_digest, site_readers, placement)
         supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._submit_time)
-        members.needs_plan = self._copies.has_new_verifications = False
+        members.needs_plan = False
         members.profiles = members.pilot = self._assessment = None
         members.needs_pilot = False
         encoding = self._parent.checkpoint.encoding if self._parent else None
@@ -415,7 +394,7 @@ class RetrainMachine:
             names = encoding.list_selected_names() if encoding else self._start.window.feature_names
             if names is None:
                 check_inventory_errors(workers.values(), scheduler.readers, supervisor.get_coverage())
-                names = choose_feature_names(workers.values(), table)
+                names = choose_feature_names(workers.values(), scheduler.readers)
             if names is None or not any(worker.is_usable for worker in workers.values()):
                 # This plan only explains the delay. The next inventory replaces it.
                 supervisor.set_included(supervisor.is_included, now)
@@ -442,7 +421,7 @@ class RetrainMachine:
     def _build_table(self, previous_layout_id: str) -> tuple[SplitTable, str]:
         assignment, workers = self.assignment, [worker for worker in self.members.workers.values() if worker.inventory]
         tables = self._planner.plan_tables(
-            self._start.window, assignment.data_settings, workers, self._copies.comparisons, self._unpacked_paths
+            self._start.window, assignment.data_settings, workers, self._copies.holders, self._unpacked_paths
         )
         key = assignment.epoch, assignment.slot, assignment.number
         layout_id = compute_digest(encode_value((*key, previous_layout_id)))[:16]
@@ -453,14 +432,17 @@ class RetrainMachine:
         if checkpoint is None or not checkpoint.table_digests or not blobs.keys() >= set(checkpoint.table_digests):
             return None
         table = checkpoint.decode_table(blobs.__getitem__)
-        pairs = zip(self._copies.comparisons, table.tables, strict=True)
-        if files := [file for comparison, item in pairs for file in comparison.list_changed_root_files(item)]:
-            # A file may have been replaced under the same retrain id. Release 0.3.0 stored no change times.
-            if checkpoint.encoding or any(file.change_time_ns for file in files):
+        pairs = list(zip(self._copies.holders, table.tables, strict=True))
+        if files := [file for holders, item in pairs for file in _adopt_files(holders, item)]:
+            # The features, the encoding and the gate's sums may be those of a replaced file. Release 0.3.0 stored no
+            # change times, so its root files only seem to differ.
+            if checkpoint.encoding or any(file.change_time_ns or not file.version for file in files):
                 self._parent = None
             return None
-        for comparison, item in zip(self._copies.comparisons, table.tables, strict=True):
-            self._planner.adopt_table(comparison.catalog, self.assignment.data_settings, item, checkpoint.worker_count)
+        for holders, item in pairs:
+            if item.catalog_key == holders.table_key:
+                settings = self.assignment.data_settings
+                self._planner.adopt_table(holders.files.catalog, settings, item, checkpoint.worker_count)
         table.find_indices(())  # It computes the keys.
         return table, checkpoint.layout_id
 
@@ -481,14 +463,25 @@ class RetrainMachine:
         self._parent, self._round = self._create_parent(checkpoint.feature_names, encoding), None
         return True
 
-    def _compute_content_keys(self) -> list[str]:
-        settings, comparisons = self._start.spec.settings, self._copies.comparisons
-        return [compute_content_key(item.catalog, settings, item.list_worker_fingerprints()) for item in comparisons]
+    @cached_property
+    def _worker_files(self) -> list[WorkerFiles]:
+        """By age."""
+        catalogs, listings = self._start.window.catalogs, self._start.shard_listings
+        return [list_worker_files(catalog.worker_shards, listings.get(catalog.digest, {})) for catalog in catalogs]
+
+    @cached_property
+    def _content_keys(self) -> list[str]:
+        pairs = zip(self._start.window.catalogs, self._worker_files, strict=True)
+        return [compute_content_key(catalog, self._start.spec.settings, files) for catalog, files in pairs]
+
+    @cached_property
+    def _newest_content(self) -> str:
+        return compute_content_digest(self._worker_files[:1])
 
     def _restart_review(self, current: Round) -> bool:
-        """Return whether workers have replaced an accepted snapshot's files, so that the retrain starts again."""
+        """Return whether an accepted snapshot has other files than at the checkpoint, so the retrain starts again."""
         checkpoint, settings = current.parent.checkpoint, self._start.spec.settings
-        if not (checkpoint.review and checkpoint.review.needs_further_sums(self._compute_content_keys(), settings)):
+        if not (checkpoint.review and checkpoint.review.needs_further_sums(self._content_keys, settings)):
             return False
         self._parent, self._round = self._create_parent(checkpoint.feature_names, checkpoint.encoding), None
         return True
@@ -530,7 +523,7 @@ class RetrainMachine:
                 context,
                 served.change,
                 version,
-                self._compute_content_keys(),
+                self._content_keys,
             ),
             attempt=start.attempt,
             encoding=encoding,
@@ -571,7 +564,7 @@ class RetrainMachine:
         if np.array_equal(is_included, current.is_included):
             is_start = current.state.frame is None
             may_close = supervisor.may_close(assessment, current.state.plan.is_awaited, is_start, now)
-            if may_close and not self._copies.list_awaited_names(now):
+            if may_close:
                 needs_profile = self._encoding_check.check_evidence(supervisor)
                 if needs_profile or self._update_id_types(supervisor, current) or self._restart_review(current):
                     self._plan_splits(now)
@@ -606,16 +599,12 @@ class RetrainMachine:
             worker_count=sum(worker.is_usable for worker in self.members.workers.values()),
             readers=supervisor.scheduler.readers,
             responsive_sites=frozenset(worker.site for worker in self.members.workers.values() if worker.is_responsive),
-            content_keys=self._compute_content_keys(),
-            newest_content=compute_content_digest([self._copies.comparisons[0].list_worker_fingerprints()]),
+            content_keys=self._content_keys,
+            newest_content=self._newest_content,
             summary_fields=self.members.reporter.summarize_round(supervisor, now),
         )
         counted = supervisor.layout_id, int(supervisor.is_counted.sum())
-        self._instructions.append(
-            CloseRound(
-                counted != self._counted, self._copies.compute_content_digest(), self._copies.is_content_confirmed()
-            )
-        )
+        self._instructions.append(CloseRound(counted != self._counted))
         self._counted = None if self._closed.inputs.absent_splits else counted
 
     def _send_allocations(self) -> None:
@@ -630,6 +619,18 @@ class RetrainMachine:
     def _finish_retrain(self, outcome: Outcome) -> None:
         self._is_over = True
         self._instructions.append(Finish(outcome))
+
+
+def _adopt_files(holders: Holders, table: SnapshotTable) -> list[FileEntry]:
+    """Return the files of a stored `table` that are no longer sealed. If it has exactly those, update its key."""
+    if table.catalog_key == holders.table_key:
+        return []
+    sealed = {(file.identity, file.fingerprint) for file in holders.list_entries()}
+    files = table.list_files()
+    changed = [file for file in files if (file.identity, file.fingerprint) not in sealed]
+    if not changed and len(files) == len(sealed):
+        table.catalog_key = holders.table_key
+    return changed
 
 
 def _load_parent(checkpoint: bytes | None, reference_blob: bytes | None) -> Parent | None:

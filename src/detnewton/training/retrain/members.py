@@ -4,7 +4,6 @@ import math
 
 from detnewton.formats.settings import TimingSettings
 from detnewton.training.retrain.collector import compare_tags
-from detnewton.training.retrain.confirmation import RegistrationConfirmer
 from detnewton.training.retrain.copies import CopyCheck
 from detnewton.training.retrain.inventories import InventoryWait
 from detnewton.training.retrain.messages import (
@@ -22,10 +21,9 @@ from detnewton.training.retrain.pilot_exchanges import PilotExchanges
 from detnewton.training.retrain.profiling import ProfileRound
 from detnewton.training.retrain.progress import ProgressReporter
 from detnewton.training.retrain.supervisor import Supervisor
-from detnewton.training.scheduler.comparison import SnapshotComparison
+from detnewton.training.scheduler.holders import Holders
 from detnewton.training.scheduler.messages import FingerprintReport, Inventory, WorkerProgress
 from detnewton.training.scheduler.planning import Planner
-from detnewton.training.scheduler.readers import list_shard_names
 from detnewton.training.scheduler.workers import Worker
 
 
@@ -34,13 +32,13 @@ class Members:
         self,
         assignment: Assignment,
         planner: Planner,
-        comparisons: list[SnapshotComparison],
+        holders: list[Holders],
         timing: TimingSettings,
         submit_time: float,
         now: float,
     ) -> None:
         self.workers: dict[str, Worker] = {}
-        self.copies = CopyCheck(comparisons, planner.known_reports, self.workers, timing, submit_time)
+        self.copies = CopyCheck(holders, self.workers, timing)
         self.supervisor: Supervisor | None = None
         self.profiles: ProfileRound | None = None
         self.pilot: PilotExchanges | None = None
@@ -58,7 +56,6 @@ class Members:
         self._assignment = assignment
         self._planner = planner
         self._timing = timing
-        self.confirmer = RegistrationConfirmer(comparisons, self.workers, timing.minor_timeout_seconds)
         self._replies: list[Acknowledgement | Rejection] = []
 
     def connect_worker(self, identity: WorkerIdentity, now: float) -> None:
@@ -88,8 +85,7 @@ class Members:
             if isinstance(message, WorkerProgress):
                 self._handle_report(worker, message, now)
             elif isinstance(message, FingerprintReport):
-                if not self.copies.add_report(worker, message):
-                    self._reject_message(Rejection(reason=RejectionReason.NOT_ANNOUNCED, worker=worker.name))
+                self.copies.add_report(worker, message)
             elif reason := self._handle_inventory(worker, message, now):
                 self._reject_message(Rejection(reason=reason, worker=worker.name))
 
@@ -97,16 +93,14 @@ class Members:
         replies, self._replies = self._replies, []
         return replies
 
-    def update_verifications(self, now: float) -> None:
-        """A late verification acts like a late inventory."""
+    def update_holdings(self, now: float) -> None:
+        """Apply the inventories and hashes that have arrived since the last call."""
         if self.supervisor:
-            self._replies += self.confirmer.confirm_registrations(now)
             self._update_awaited_memory_limit(self.supervisor, now)
-        for worker in self.copies.update_verifications(now):
+        for worker in self.copies.update_holdings(now):
             self._update_worker(worker, now)
-        if self.copies.has_new_verifications and (supervisor := self.supervisor):
-            self.copies.has_new_verifications = False
-            self.needs_plan |= self.copies.contradicts_table(supervisor.table)
+        if self.supervisor and self.copies.contradicts_table(self.supervisor.table):
+            self.needs_plan = True
 
     def _update_awaited_memory_limit(self, supervisor: Supervisor, now: float) -> None:
         """Each departure restarts a worker's timeout, so the round's total wait has that timeout too."""
@@ -138,17 +132,13 @@ class Members:
             return None
         if (file_inventories := self._planner.resolve_file_inventories(inventory, self._assignment.snapshots)) is None:
             return RejectionReason.NOT_ANNOUNCED
-        names = list_shard_names(worker)
-        if names and any(
-            item.files is None or any(f.shard not in names for f in item.files) for item in file_inventories
+        if worker.shard is not None and any(
+            item.reads_root or not set(item.list_shards()).issubset(worker.shard_names) for item in file_inventories
         ):
             return RejectionReason.UNAUTHORIZED
-        worker.set_inventory(inventory, file_inventories)
+        worker.set_inventory(inventory)
         self._planner.memory_limits.record_worker(worker)
-        for snapshot in self.copies.add_inventory(worker):
-            self._replies.append(
-                Rejection(reason=RejectionReason.UNVERIFIED_COPIES, worker=worker.name, detail=snapshot)
-            )
+        self.copies.add_inventory(worker, file_inventories)
         self.is_urgent |= self.inventory_wait.record_inventory(worker, now)
         self._update_worker(worker, now)
         return None

@@ -12,9 +12,9 @@ from typing import Annotated
 import msgspec
 import numpy as np
 
-from detnewton.formats.registrations import derive_worker_name
 from detnewton.formats.settings import DataSettings
-from detnewton.formats.splits import SplitSummary
+from detnewton.formats.shard_listings import derive_worker_name, list_shard_names
+from detnewton.formats.splits import FileEntry, SplitSummary
 from detnewton.id_optimizer.sums import IdSums
 from detnewton.model.encoding import Encoding
 from detnewton.model.id_types import StoredIdColumn
@@ -40,8 +40,12 @@ class WorkerIdentity(msgspec.Struct, frozen=True):
     """As in `WorkerClaims`."""
 
     @property
+    def shard_names(self) -> tuple[str, ...]:
+        return list_shard_names(self.site, self.shard)
+
+    @property
     def is_designated(self) -> bool:
-        """Whether it registers the files of `shard`. A credential with the shard's name always does."""
+        """Whether its disk defines the files of `shard`. A credential with the shard's name always does."""
         if self.shard is None:
             return False
         return self.has_designation or self.name.partition("/")[0] == derive_worker_name(self.shard)
@@ -74,14 +78,10 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     needs_feature_names: bool = False
     report_seconds: float = PROGRESS_INTERVAL_SECONDS
     suspicion_factor: float = 1.0
-    sampled_fingerprint_snapshots: list[str] = []
-    """Those whose manifest has sampled fingerprints."""
-    shard_fingerprint_snapshots: list[str] = []
-    """Those whose manifest has only one fingerprint for a whole shard."""
     sequential_fingerprint_snapshots: list[str] = []
     """Those whose manifest has sequential fingerprints."""
-    expected_fingerprint_snapshots: list[str] = msgspec.field(default_factory=list, name="authority_snapshots")
-    """Those with `Catalog.has_expected_fingerprints`. A copy of them is hashed only when it is loaded."""
+    worker_listed_snapshots: list[str] = []
+    """Those with `Catalog.worker_shards`. A designated worker hashes its files of them, for its standbys."""
     has_local_steps: bool = True
     """Whether workers may be asked for their own Newton steps, for which they reserve more matrices."""
     searched_names: list[str] = []
@@ -195,10 +195,6 @@ class RejectionReason(enum.StrEnum):
     """It does not fit the worker's allocation, which the worker then evaluates anew."""
     NOT_ANNOUNCED = "not_announced"
     """The leader lacks the worker's inventory, or the summary of a split. The worker sends them again."""
-    UNVERIFIED_COPIES = "unverified_copies"
-    """Its files of the snapshot in `Rejection.detail` are not those that the leader has listed. It hashes them."""
-    OUTDATED_LISTING = "outdated_listing"
-    """A shard has new files. The worker lists again, and sends `Rejection.detail` as `Inventory.listing_request`."""
     MALFORMED = "malformed"
     NON_FINITE = "non_finite"
     UNAUTHORIZED = "unauthorized"
@@ -225,26 +221,20 @@ class Acknowledgement(msgspec.Struct, frozen=True, kw_only=True, tag=True):
 
 
 class ListingRequest(msgspec.Struct, frozen=True, tag=True):
-    """Asks a worker to list snapshots of the root. If it is lost, the leader lists them itself."""
+    """Asks a designated worker to read its markers, and then to list its shard. The leader repeats it."""
 
     worker: str
-    check_id: str
+    listing_id: str
     snapshots: list[str]
-    site: str | None
-    """With `snapshots.site_roots`, the site whose root is listed."""
-    markers: frozenset[str]
-    """`DataLocation.markers`"""
 
 
 class ListingReport(msgspec.Struct, frozen=True, tag=True):
-    """Answers a `ListingRequest` for one snapshot."""
+    """Answers a `ListingRequest` with a listing that began after it."""
 
     worker: str
-    check_id: str
-    snapshot: str
-    site: str | None
-    change_digests: dict[str, str] | None
-    """As in `Catalog`. None if the worker cannot list the root."""
+    listing_id: str
+    files: dict[str, list[FileEntry]]
+    """By snapshot, for those whose marker it has found."""
 
 
 WorkerMessage = Inventory | FingerprintReport | WorkerProgress | ListingReport | Submission

@@ -215,7 +215,7 @@ def _has_listing_failed(worker: Worker) -> bool:
     """An input error in files that `worker` has listed, such as a missing column, is a failure of the request."""
     if (inventory := worker.inventory) is None or not inventory.error:
         return False
-    return not inventory.is_input_error or all(file_inventory.files == [] for file_inventory in worker.file_inventories)
+    return not inventory.is_input_error or all(holding.is_empty for holding in worker.holdings)
 
 
 def _classify_worker(worker: Worker, has_failed: bool) -> WorkerState:

@@ -1,9 +1,11 @@
 """Messages between the scheduler and a worker. Each states its sender's whole state, so a newer one replaces it."""
 
 import enum
-from typing import Annotated
+from collections.abc import Collection
+from typing import Annotated, Self
 
 import msgspec
+import numpy as np
 import xxhash
 from msgspec.structs import replace
 
@@ -15,15 +17,62 @@ PROGRESS_INTERVAL_SECONDS = 0.2
 """A busy worker reports at this interval, or at a multiple of it in a large cluster."""
 
 
-class FileInventory(msgspec.Struct, frozen=True, array_like=True):
-    """A worker's files of one snapshot."""
+def format_source_version(file: FileEntry) -> str:
+    """With the path and the byte count, it tells a file at its source from a copy or a replacement."""
+    return f"{file.version}:{file.change_time_ns}"
 
-    files: list[FileEntry] | None = None
-    """None if it reads the storage that the leader has listed."""
-    is_marked: bool = False
+
+class FileInventory(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A worker's files of one snapshot, as packed columns. By default, it reads the storage that the leader lists."""
+
     digest: str = ""
+    """Empty only in that default."""
+    paths: str = ""
+    shards: str = ""
+    versions: str = ""
+    """`format_source_version`. In all three, a NUL character ends each file's value."""
+    byte_counts: bytes = b""
+    """Little-endian int64 values."""
+    is_marked: bool = False
     is_root_path: bool = False
-    """The worker has no data directory, so its files are the root's if they have the leader's change times."""
+    """The worker has no data directory, so its files are the root's if they have the leader's versions."""
+
+    def __post_init__(self) -> None:
+        counts = [column.count("\0") for column in (self.paths, self.shards, self.versions)]
+        if any(8 * count != len(self.byte_counts) for count in counts):
+            raise ValueError(f"columns of {counts} values have {len(self.byte_counts)} bytes of byte_counts")
+
+    @classmethod
+    def pack_files(cls, files: Collection[FileEntry], is_marked: bool, digest: str, is_root_path: bool = False) -> Self:
+        return cls(
+            digest,
+            "".join(f"{file.path}\0" for file in files),
+            "".join(f"{file.shard}\0" for file in files),
+            "".join(f"{format_source_version(file)}\0" for file in files),
+            np.array([file.byte_count for file in files], "<i8").tobytes(),
+            is_marked,
+            is_root_path,
+        )
+
+    @property
+    def reads_root(self) -> bool:
+        return not self.digest
+
+    @property
+    def file_count(self) -> int:
+        return len(self.byte_counts) // 8
+
+    def list_paths(self) -> list[str]:
+        return self.paths.split("\0")[:-1]
+
+    def list_shards(self) -> list[str]:
+        return self.shards.split("\0")[:-1]
+
+    def list_versions(self) -> list[str]:
+        return self.versions.split("\0")[:-1]
+
+    def get_byte_counts(self) -> np.ndarray:
+        return np.frombuffer(self.byte_counts, "<i8")
 
 
 class Inventory(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag=True):
@@ -32,12 +81,8 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, t
     retrain_id: str
     assignment_number: int
     worker: str
-    file_inventories: list[FileInventory | str] = msgspec.field(name="holdings")
+    file_inventories: list[FileInventory | str]
     """By age. Text is the digest of a file inventory in the worker's previous inventory."""
-    repeated_snapshots: list[str] = []
-    """Those whose file inventory is an earlier one, because their files are gone. It registers and confirms nothing."""
-    listing_request: str = ""
-    """The leader's last request for a new listing that arrived before this listing began."""
     cached_keys: list[Annotated[int, msgspec.Meta(ge=0)]] = []
     """Of the splits that it has in memory, or is loading."""
     feature_names: list[str] | None = None
@@ -60,29 +105,20 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, t
     """It rises with each that a process sends, since two paths may reorder them."""
 
 
-class ShardFingerprints(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    files: dict[str, str]
-    """By path. A file that is neither here nor in `errors` is still being hashed, or is verified by its loads."""
-    fingerprint: str = ""
-    file_count: int = 0
-    """`fingerprint` is that of `file_count` files together, for a manifest that has none for each file."""
-    samples: dict[str, str] = {}
-    """By path: the sampled fingerprints, for a manifest that has such."""
+class SnapshotFingerprints(msgspec.Struct, frozen=True, array_like=True):
+    """What a worker has hashed of one snapshot. Every mapping is by path."""
+
+    file_inventory_digest: str
+    files: dict[str, str] = {}
+    """A file that is neither here nor in `errors` is still being hashed, or is verified by its loads."""
     errors: dict[str, str] = {}
-    """By path: why a file cannot be hashed. The worker keeps trying."""
+    """Why a file cannot be hashed. The worker keeps trying."""
     stalled_paths: list[str] = []
     """Those of `errors` whose read has not failed, and may still return."""
     sequential_files: dict[str, str] = {}
-    """By path: the sequential fingerprints, if the fingerprint source states that kind."""
+    """The sequential fingerprints, if the manifest states that kind."""
     footers: dict[str, str] = {}
-    """By path: the last region of the block list, for those of `Inventory.schema_paths` that are not in `files`."""
-
-
-class SnapshotFingerprints(msgspec.Struct, frozen=True, array_like=True):
-    file_inventory_digest: str
-    digest: str
-    shards: dict[str, ShardFingerprints] | None
-    """None if the worker has already sent those of `digest`."""
+    """The last region of the block list, for those of `Inventory.schema_paths` that are not in `files`."""
 
 
 class FingerprintReport(msgspec.Struct, frozen=True, kw_only=True, tag=True):
@@ -133,7 +169,7 @@ class Task(msgspec.Struct, frozen=True, array_like=True, gc=False):
     split: Split | None
     """None if the worker knows the split of `key`, and need not report a summary that it has reported before."""
     fingerprint_digest: int = 0
-    """`combine_fingerprints` of what the worker's copies must have, or 0 if it must read the root's files."""
+    """`combine_fingerprints` of what the worker's copies must have, or 0 if it reads the files at their source."""
 
 
 class Allocation(msgspec.Struct, frozen=True, kw_only=True, tag=True):
@@ -163,8 +199,6 @@ class SplitFailure(msgspec.Struct, frozen=True, kw_only=True):
     """Names the file, the column and the cause."""
     is_input_error: bool
     """True for invalid content, and False for a cause that may pass."""
-    is_shard_invalid: bool = False
-    """The input error applies to every split of the shard."""
     lacks_indicator: bool = False
     """The input error is a `MissingIndicatorError`, which another encoding avoids."""
     required_memory_limit: int = 0
@@ -219,6 +253,6 @@ def apply_fingerprints(split: Split, fingerprints: list[str] | None) -> Split:
 
 def compute_split_key(snapshot: str, split: Split) -> int:
     """Return a name for `split` that is the same in every retrain and under every leader, until a file is replaced."""
-    # Only a file in the root is verified against `FileEntry.fingerprint`, and only such a file has a version.
+    # A worker's preload of a producer's file, which has no version, does not know its fingerprint.
     files = [(*file.identity, file.version and file.fingerprint) for file in split.files]
     return xxhash.xxh3_64_intdigest(encode_value((snapshot, files, split.part, split.part_count)))

@@ -1,11 +1,12 @@
 """Which workers can read each split of a table, and which have failed to."""
 
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 
 import numpy as np
 
+from detnewton.training.scheduler.absence import describe_absence, find_rejection
 from detnewton.training.scheduler.messages import SplitFailure
 from detnewton.training.scheduler.split_table import SplitTable
 from detnewton.training.scheduler.workers import Worker
@@ -78,9 +79,9 @@ class Readers:
         """Return those of its volumes that have queued splits, newest first. Those of other sites come last."""
         found, remote = list[Volume](), list[Volume]()
         for age, volumes in sorted(self._volumes.items()):
-            keys = (worker.site, "") if worker.file_inventories[age].files is None else (worker,)
+            keys = (worker.site, "") if worker.holdings[age].indices is None else (worker,)
             found += [volumes[key] for key in dict.fromkeys(keys) if key in volumes and volumes[key].queue]
-            if self._remote_sites and worker.file_inventories[age].files is None:
+            if self._remote_sites and worker.holdings[age].indices is None:
                 sites = self._remote_sites.get(worker.site, ())
                 remote += [volumes[site] for site in sites if site in volumes and volumes[site].queue]
         return found + remote
@@ -96,8 +97,7 @@ class Readers:
             worker
             for worker in self._workers.values()
             if worker.is_usable and worker.inventory and not worker.inventory.error
-            if worker.file_inventories[age].files == []
-            and not (worker.has_pending_copies or worker.rejected_copies.get(age))
+            if worker.holdings[age].is_empty
         ]
 
     def list_queued_volumes(self) -> list[Volume]:
@@ -159,8 +159,6 @@ class Readers:
             )
             if refusals and not (has_valid_copy or may_fit_elsewhere or any(self.iterate_readers(index))):
                 errors[index] = next(iter(refusals.values()))
-                if any(cause.is_shard_invalid for cause in failures.causes.values()):
-                    errors |= dict.fromkeys(self._list_sibling_splits(index), errors[index])
         return errors
 
     def list_awaited_splits(self) -> list[int]:
@@ -168,21 +166,18 @@ class Readers:
         return [i for i, item in self.failures.items() if 0 < item.required_memory_limit <= self.awaited_memory_limit]
 
     def list_revoked_splits(self, worker: Worker) -> list[int]:
-        """Return its primaries in unlisted shards whose copies are rejected, for a cause that it may not see itself."""
-        indices = set[int]()
-        for age, files in worker.rejected_copies.items():
-            table, offset = self.table.tables[age], self.table.offsets[age]
-            splits = (index for file in files for index in table.file_splits.get(file.path, ()))
-            indices.update(offset + i for i in splits if not table.shards[table.records[i].shard_index].is_listed)
-        return sorted(filter(worker.primaries.__contains__, indices))
+        """Return its primaries in unlisted shards whose files are rejected, for a cause that it may not see itself."""
+        table, indices = self.table, list[int]()
+        for age, holding in enumerate(worker.holdings if worker.has_unusable_files else ()):
+            indices += filter(worker.primaries.__contains__, self._find_file_splits(worker, age, holding.rejections))
+        return [index for index in indices if not table.shards[table.shard_indices[index]].is_listed]
 
     def find_stalled_copy_splits(self) -> set[int]:
         """Return the splits with a copy on a usable worker whose verification waits for a stalled read."""
         indices = set[int]()
         for worker in self._workers.values():
-            for age, files in worker.stalled_copies.items() if worker.stalled_copies and worker.is_usable else ():
-                table, offset = self.table.tables[age], self.table.offsets[age]
-                indices.update(offset + index for file in files for index in table.file_splits.get(file.path, ()))
+            for age, holding in enumerate(worker.holdings if worker.has_unusable_files and worker.is_usable else ()):
+                indices.update(self._find_file_splits(worker, age, holding.stalled_indices))
         return indices
 
     def find_error(self, index: int) -> str | None:
@@ -192,66 +187,58 @@ class Readers:
             return failure.message
         age, split = self.table.get_age(index), self.table.records[index].split
         name = self.table.shards[self.table.shard_indices[index]].shard
-        for worker in self._workers.values():
-            for copy, cause in worker.rejected_copies.get(age, {}).items():
-                if any(copy.path == file.path for file in split.files) if split else copy.shard == name:
-                    return cause
+        workers = [worker for worker in self._workers.values() if worker.holdings or worker.is_connected]
+        if cause := split and find_rejection(workers, age, split):
+            return cause
         if failure:
             return failure.message
-        for worker in self._workers.values():
-            if worker.inventory is None or worker.has_pending_copies or name not in list_shard_names(worker):
-                continue
-            if error := worker.error or worker.inventory.error:
-                return error
-            if split is None:
-                return f"shard {name!r}: worker {worker.name!r} has none of its files"
-            if not self.is_reader(worker, index):
-                file = f"{split.file.path} with {split.file.byte_count} bytes"
-                return f"shard {name!r}: the files have changed or are incomplete: worker {worker.name!r} has no {file}"
-        return None
+        return describe_absence(workers, age, name, split, lambda worker: self.is_reader(worker, index))
+
+    def find_unheld_splits(self) -> np.ndarray:
+        """Return, by split, whether it is a placeholder, or is of the newest snapshot and in no volume."""
+        is_unheld: np.ndarray = self.table.is_placeholder | (self.table.split_ages == 0)
+        for volume in self._get_age_volumes(0).values():
+            is_unheld[volume.indices] = False
+        return is_unheld
 
     def is_reader(self, worker: Worker, index: int) -> bool:
         return any(worker in volume.workers for volume in self.get_volumes(index))
 
-    def _list_sibling_splits(self, index: int) -> list[int]:
-        """Return the splits of the same shard."""
-        age, shard_index = self.table.get_age(index), self.table.records[index].shard_index
-        return [self.table.offsets[age] + other for other in self.table.tables[age].list_shard_splits(shard_index)]
+    def _find_file_splits(self, worker: Worker, age: int, file_indices: Iterable[int]) -> list[int]:
+        if not len(indices := np.fromiter(file_indices, np.intp)):
+            return []
+        match = self.table.tables[age].match_files(worker.holdings[age].files, indices)
+        return list((match.indices + self.table.offsets[age]).tolist())
 
     def _get_age_volumes(self, age: int) -> dict[Worker | str, Volume]:
         if age not in self._volumes:
             self._volumes[age] = {}
             for site, indices in self.table.tables[age].site_splits.items():
-                self._add_volume(age, site, indices, [])
+                self._add_volume(age, site, np.array(indices, np.intp), [])
             for worker in self._workers.values():
                 if worker.inventory is not None:
                     self._add_worker(worker, age)
         return self._volumes[age]
 
     def _add_worker(self, worker: Worker, age: int) -> Volume | None:
-        volumes, file_inventory = self._volumes[age], worker.file_inventories[age]
+        volumes, holding = self._volumes[age], worker.holdings[age]
         if old := volumes.pop(worker, None):
             for index in old.list_splits():
                 self._split_volumes[index] = tuple(v for v in self._split_volumes[index] if v is not old)
         sites = {worker.site, "", *self._remote_sites.get(worker.site, ())}
         for shared in (volumes[site] for site in sites if site in volumes):
-            if (worker in shared.workers) != (file_inventory.files is None):
-                (shared.workers.append if file_inventory.files is None else shared.workers.remove)(worker)
-        if file_inventory.files is None:
+            if (worker in shared.workers) != (holding.indices is None):
+                (shared.workers.append if holding.indices is None else shared.workers.remove)(worker)
+        if holding.indices is None:
             return None
-        indices, partial_indices = self.table.tables[age].match_file_inventory(file_inventory)
-        self.partly_held_splits.update(self.table.offsets[age] + index for index in partial_indices)
-        return self._add_volume(age, worker, indices, [worker])
+        indices, is_complete = self.table.tables[age].match_files(holding.files, holding.indices)
+        self.partly_held_splits.update((indices[~is_complete] + self.table.offsets[age]).tolist())
+        return self._add_volume(age, worker, indices[is_complete], [worker])
 
-    def _add_volume(self, age: int, key: Worker | str, table_indices: list[int], workers: list[Worker]) -> Volume:
-        indices = np.array(table_indices, np.intp) + self.table.offsets[age]
+    def _add_volume(self, age: int, key: Worker | str, table_indices: np.ndarray, workers: list[Worker]) -> Volume:
+        indices = table_indices + self.table.offsets[age]
         volume = self._volumes[age][key] = Volume(indices, workers, is_shared=isinstance(key, str))
         split_volumes, added = self._split_volumes, (volume,)
         for index in volume.list_splits():
             split_volumes[index] += added
         return volume
-
-
-def list_shard_names(worker: Worker) -> tuple[str, ...]:
-    """Return the names that the shard of the worker's credential has without and with `site_roots`."""
-    return () if worker.shard is None else (worker.shard, f"{worker.site}/{worker.shard}")

@@ -52,14 +52,14 @@ class Scheduler:
         table: SplitTable,
         workers: dict[str, Worker],
         clock: RequestClock,
-        compute_expected_digest: Callable[[Worker, int, Split], int],
+        compute_expected_digest: Callable[[int, Split], int],
         site_readers: Mapping[str, tuple[str, ...]] = {},
         placement: Placement | None = None,
     ) -> None:
-        """`compute_expected_digest` returns `Task.fingerprint_digest` for a worker, an age and a split."""
+        """`compute_expected_digest` returns the `Task.fingerprint_digest` of a copy, for an age and a split."""
         self._compute_expected_digest = compute_expected_digest
-        self._unlisted_digests: dict[int, int] = {}
-        """By split that the leader has not listed. Its expected fingerprints are the table's, so they never change."""
+        self._copy_digests: dict[int, int] = {}
+        """By split. A copy is allocated only once its files' hashes are known, and those never change."""
         self.table = table
         self.workers = workers
         self.readers = Readers(table, workers, site_readers)
@@ -351,17 +351,15 @@ class Scheduler:
             for (index, attempt), key, is_new in zip(attempts.items(), keys, lacks_summary, strict=True)
         ]
         ages = table.split_ages[indices].tolist()
-        has_copies = [file_inventory.files is not None for file_inventory in worker.file_inventories]
+        has_copies = [not holding.is_source for holding in worker.holdings]
         digests = [
-            self._unlisted_digests.get(index) or self._compute_digest(worker, age, index) if has_copies[age] else 0
+            self._copy_digests.get(index) or self._compute_digest(age, index) if has_copies[age] else 0
             for index, age in zip(attempts, ages, strict=True)
         ]
         return list(map(Task, attempts, attempts.values(), roles.values(), ages, keys, splits, digests))
 
-    def _compute_digest(self, worker: Worker, age: int, index: int) -> int:
-        digest = self._compute_expected_digest(worker, age, self.table.get_split(index))
-        if not self.table.shards[self.table.shard_indices[index]].is_listed:
-            self._unlisted_digests[index] = digest
+    def _compute_digest(self, age: int, index: int) -> int:
+        digest = self._copy_digests[index] = self._compute_expected_digest(age, self.table.get_split(index))
         return digest
 
     def _update_capacities(self) -> None:
@@ -505,7 +503,7 @@ class Scheduler:
 
     def _find_cached_splits(self, worker: Worker) -> np.ndarray:
         indices = self.table.find_indices(worker.cached_keys)
-        if not worker.has_unverified_copies:
+        if not worker.has_unusable_files:
             return indices
         return np.array([index for index in indices.tolist() if self.readers.is_reader(worker, index)], np.intp)
 

@@ -2,7 +2,7 @@
 
 import math
 import zlib
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable
 from functools import cached_property
 from itertools import chain
@@ -15,19 +15,30 @@ from msgspec.structs import replace
 from detnewton.formats.codec import compute_digest, decode_value, encode_array, encode_value
 from detnewton.formats.conventions import Convention
 from detnewton.formats.split_table import ShardRecord, SplitRecord, StoredSplitTable
-from detnewton.formats.splits import SplitSize, SplitSummary
+from detnewton.formats.splits import FileEntry, SplitSize, SplitSummary
 from detnewton.objective.profile import ProfileSum
-from detnewton.training.scheduler.messages import FileInventory, SplitFailure
+from detnewton.training.scheduler.file_table import FileTable
+from detnewton.training.scheduler.messages import SplitFailure
 
 WEIGHT_TOLERANCE = 1e-5
 """Relative: a manifest's weight sum may have been added in another order or precision."""
 
 
-class FileInventoryMatch(NamedTuple):
-    indices: list[int]
-    """The splits of which the file inventory has every file."""
-    partial_indices: tuple[int, ...] = ()
-    """The packed splits of which it has only some files."""
+class SplitMatch(NamedTuple):
+    """The splits that contain some given files."""
+
+    indices: np.ndarray
+    is_complete: np.ndarray
+    """For each of `indices`: all of its files are among the given ones."""
+
+
+class _FileIndex(NamedTuple):
+    """The splits of the file with index `i` are `split_indices[starts[i] : starts[i + 1]]`."""
+
+    starts: np.ndarray
+    split_indices: np.ndarray
+    file_counts: np.ndarray
+    """By split."""
 
 
 class SnapshotTable:
@@ -45,11 +56,11 @@ class SnapshotTable:
         self.columns_digest = ""
         """Of the features that the summaries were made with."""
         self.catalog_key = ""
-        """`Catalog.key`, if the table has exactly the listed files of a catalog."""
+        """The `Holders.table_key` of its files."""
         self._convention_ids: dict[tuple[Convention, ...], int] = {(): 0}
         self._is_weighted = is_weighted
         self._blob: tuple[str, bytes] | None = None
-        self._matches: dict[str, FileInventoryMatch] = {}
+        self._file_index: _FileIndex | None = None
 
     @classmethod
     def decode_blob(cls, snapshot: str, blob: bytes, is_weighted: bool) -> Self:
@@ -96,10 +107,6 @@ class SnapshotTable:
         return values
 
     @cached_property
-    def is_listed(self) -> bool:
-        return all(shard.is_listed for shard in self.shards)
-
-    @cached_property
     def _shard_order(self) -> tuple[list[int], list[int]]:
         """The splits in the order of their shards, and each shard's first position. It takes no list for each shard."""
         order = self.split_values[:, 0].argsort(kind="stable")
@@ -115,26 +122,6 @@ class SnapshotTable:
         return dict(indices)
 
     @cached_property
-    def file_splits(self) -> dict[str, tuple[int, ...]]:
-        """By path. The garbage collector stops tracking such tuples."""
-        indices: dict[str, tuple[int, ...]] = {}
-        for index, record in enumerate(self.records):
-            for file in record.split.files if record.split else ():
-                indices[file.path] = (*indices.get(file.path, ()), index)
-        return indices
-
-    @cached_property
-    def _file_byte_counts(self) -> dict[str, int]:
-        return {file.path: file.byte_count for record in self.records if record.split for file in record.split.files}
-
-    @cached_property
-    def _packed_counts(self) -> dict[int, int]:
-        """The file count of each split that has several."""
-        return {
-            i: len(item.split.files) for i, item in enumerate(self.records) if item.split and item.split.packed_files
-        }
-
-    @cached_property
     def shard_indices(self) -> dict[str, int]:
         return {name: index for index, shard in enumerate(self.shards) for name in shard.names}
 
@@ -143,26 +130,34 @@ class SnapshotTable:
         return order[starts[shard_index] : starts[shard_index + 1]]
 
     def fill_caches(self) -> None:
-        _ = self.split_values, self.shard_values
-        if not self.site_splits:
-            _ = self.file_splits, self._file_byte_counts, self._packed_counts
+        _ = self.split_values, self.shard_values, self.site_splits
 
-    def match_file_inventory(self, file_inventory: FileInventory) -> FileInventoryMatch:
-        if file_inventory.digest not in self._matches:
-            held, byte_counts, file_splits = list[int](), self._file_byte_counts, self.file_splits
-            for file in file_inventory.files or ():
-                if byte_counts.get(file.path) == file.byte_count:
-                    held += file_splits[file.path]
-            counts = Counter(filter(self._packed_counts.__contains__, held))
-            partial = {index for index, count in counts.items() if count < self._packed_counts[index]}
-            self._matches[file_inventory.digest] = FileInventoryMatch(
-                sorted(set(held) - partial), tuple(sorted(partial))
-            )
-        return self._matches[file_inventory.digest]
+    def list_files(self) -> list[FileEntry]:
+        splits = (record.split for record in self.records if record.split and record.split.part == 0)
+        return [file for split in splits for file in split.files]
 
-    def accept_file_inventory(self, file_inventory: FileInventory, indices: list[int]) -> None:
-        """Record that the table was built with knowledge of `file_inventory`, which has the splits `indices`."""
-        self._matches[file_inventory.digest] = FileInventoryMatch(indices)
+    def match_files(self, files: FileTable, file_indices: np.ndarray) -> SplitMatch:
+        """`files` must be those that the table was built from."""
+        if self._file_index is None:
+            self._file_index = self._index_files(files)
+        starts, split_indices, file_counts = self._file_index
+        if len(split_indices) == len(files):  # No file is divided.
+            positions = file_indices
+        else:
+            lengths = starts[file_indices + 1] - starts[file_indices]
+            positions = np.repeat(starts[file_indices] - np.cumsum(lengths) + lengths, lengths)
+            positions += np.arange(len(positions))
+        indices, counts = np.unique(split_indices[positions], return_counts=True)
+        return SplitMatch(indices, counts == file_counts[indices])
+
+    def _index_files(self, files: FileTable) -> _FileIndex:
+        splits = [record.split for record in self.records]
+        file_counts = np.array([1 + len(split.packed_files) if split else 0 for split in splits], np.intp)
+        file_indices = files.find_indices([file.path for split in splits if split for file in split.files])
+        assert (file_indices >= 0).all(), f"the table of snapshot {self.snapshot!r} has a file that is not sealed"
+        order = file_indices.argsort(kind="stable")
+        starts = file_indices[order].searchsorted(np.arange(len(files) + 1))
+        return _FileIndex(starts, np.repeat(np.arange(len(splits)), file_counts)[order], file_counts)
 
     def set_records(self, records: dict[int, SplitRecord]) -> np.ndarray:
         """Return their `_describe_rows`. Each differs from the one that it replaces only in those values."""

@@ -3,8 +3,9 @@
 import math
 from dataclasses import dataclass, field
 
-from detnewton.formats.splits import FileEntry
-from detnewton.training.scheduler.messages import FileInventory, Inventory, WorkerProgress
+from detnewton.formats.shard_listings import list_shard_names
+from detnewton.training.scheduler.holding import Holding
+from detnewton.training.scheduler.messages import Inventory, WorkerProgress
 
 _MIN_RATE_SECONDS = 1.0
 """A worker's read rate is used once it has been measured for this long."""
@@ -17,20 +18,17 @@ class Worker:
     shard: str | None
     """The only shard that it may read; None for a member of a pool."""
     is_designated: bool = False
-    """It registers the files of `shard`."""
+    """Its disk defines the files of `shard`."""
     is_connected: bool = False
     is_leaving: bool = False
     """As in `WorkerProgress`."""
     inventory: Inventory | None = None
-    file_inventories: list[FileInventory] = field(default_factory=list)
-    """By age, without the copies that are not verified; valid while `inventory` is set."""
-    rejected_copies: dict[int, dict[FileEntry, str]] = field(default_factory=dict)
-    """By age: why each is omitted from `file_inventories`."""
-    stalled_copies: dict[int, list[FileEntry]] = field(default_factory=dict)
-    """By age: those of `rejected_copies` whose verification waits for a stalled read."""
-    has_unverified_copies: bool = False
+    holdings: list[Holding] = field(default_factory=list)
+    """By age; valid while `inventory` is set."""
+    has_unusable_files: bool = False
+    """`Holding.has_unusable_files` of any of `holdings`."""
     has_pending_copies: bool = False
-    """It has copies that are neither verified nor rejected yet."""
+    """It has files that wait for a hash or for a reseal."""
     error: str = ""
     """Why its contributions are not trusted until it reconnects."""
     cached_keys: set[int] = field(default_factory=set)
@@ -105,6 +103,10 @@ class Worker:
     completed_speculative_byte_count: float = 0.0
 
     @property
+    def shard_names(self) -> tuple[str, ...]:
+        return list_shard_names(self.site, self.shard)
+
+    @property
     def is_standby(self) -> bool:
         return self.shard is not None and not self.is_designated
 
@@ -158,12 +160,8 @@ class Worker:
         is_known = self._measured_seconds >= _MIN_RATE_SECONDS and self._measured_byte_count > 0
         return self._measured_byte_count / self._measured_seconds if is_known else None
 
-    def set_inventory(self, inventory: Inventory, file_inventories: list[FileInventory]) -> None:
-        self.inventory, self.file_inventories, self.cached_keys = (
-            inventory,
-            file_inventories,
-            set(inventory.cached_keys),
-        )
+    def set_inventory(self, inventory: Inventory) -> None:
+        self.inventory, self.cached_keys = inventory, set(inventory.cached_keys)
         self.thread_count, self.memory_capacity = max(inventory.thread_count, 1), inventory.capacity or math.inf
         self.received_number, self.inventory_number = 0, self.allocation_number
 

@@ -30,8 +30,8 @@ from detnewton.datasets.table_logs.roots import is_metadata_uri
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.pattern_derivation import derive_pattern
-from detnewton.formats.registrations import needs_registration
 from detnewton.formats.settings import RetrainSpec
+from detnewton.formats.shard_listings import needs_worker_listing
 from detnewton.formats.snapshot_pattern import find_period_start, is_wrapping
 from detnewton.nodes.coordinator.inputs.listing_durations import ListingDurations
 from detnewton.nodes.coordinator.inputs.snapshots import (
@@ -105,7 +105,7 @@ def identify_files(listing: WindowListing, verdicts: Mapping[str, ValidationResu
 
 
 def _is_unidentified(catalog: Catalog) -> bool:
-    return not any(shard.files for shard in catalog.shards) and any(map(needs_registration, catalog.shards))
+    return not any(shard.files for shard in catalog.shards) and any(map(needs_worker_listing, catalog.shards))
 
 
 def identify_snapshots(state: ClusterState, request: TrainingRequest, listing: WindowListing) -> list[SnapshotId]:

@@ -34,9 +34,8 @@ from detnewton.datasets.markers import MarkerIdentities, has_withdrawn_marker, i
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import encode_array, encode_array_header, encode_value
-from detnewton.formats.fingerprints import SHARD_PREFIX
-from detnewton.formats.registrations import needs_registration
 from detnewton.formats.settings import DataSettings, ManifestEntry, TrainingSettings
+from detnewton.formats.shard_listings import needs_worker_listing
 from detnewton.formats.snapshot_pattern import parse_logical_time
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.nodes.coordinator.inputs.series import iterate_snapshots, list_unordered_snapshots
@@ -476,7 +475,7 @@ def _check_described_files(name: str, stated_shards: set[str], shards: Sequence[
     for shard in shards:
         if shard.shard not in stated_shards:
             raise IncompleteSnapshotError(f"{subject} omits the shard {shard.shard!r}; delete that, or {remedy}")
-        if needs_registration(shard):
+        if needs_worker_listing(shard):
             raise IncompleteSnapshotError(
                 f"{subject} no hashes for the shard {shard.shard!r}, which the root lacks; write that, or {remedy}"
             )
@@ -494,10 +493,6 @@ def _attach_fingerprints(shard: ShardExpectation) -> ShardExpectation:
         if shard.is_upper_bound and fingerprints.keys() - {file.path for file in shard.files}:
             return replace(shard, files=None)
         return replace(shard, files=tuple(replace(f, fingerprint=fingerprints.get(f.path, "")) for f in shard.files))
-    # No worker can read the whole of a shard whose files belong to several sites.
-    if shard.files and shard.fingerprint and len({file.site for file in shard.files}) == 1:
-        fingerprint = f"{SHARD_PREFIX}{shard.fingerprint}:{compute_change_digest(shard.files)}"
-        return replace(shard, files=(replace(shard.files[0], fingerprint=fingerprint), *shard.files[1:]))
     return shard
 
 

@@ -23,6 +23,7 @@ from detnewton.control.state import ClusterState, Retrain
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import encode_value
 from detnewton.formats.reports import Outcome, Progress, RetrainState
+from detnewton.nodes.coordinator.inputs.shard_listings import ShardLister
 from detnewton.nodes.coordinator.inputs.snapshot_watch import watch_snapshots
 from detnewton.nodes.coordinator.leadership.clocks import PeerClocks
 from detnewton.nodes.coordinator.leadership.expected_workers import ExpectedWorkers
@@ -119,6 +120,9 @@ class Leader:
         self._runners: dict[str, RetrainRunner] = {}
         """By retrain id."""
         self._drivers = Drivers(self.hub, config.timing, metrics.record_rejection, metrics.record_root_read)
+        self._shard_lister = ShardLister(
+            lambda: (worker.identity for worker in self.hub.get_workers()), self.hub.send_listing_request, config.timing
+        )
         self._attempt_ends = ChangeNotifier()
         self._early_departures: list[ConnectedWorker] | None = None
         """While a term reads its state: the workers that have disconnected since the election."""
@@ -141,6 +145,7 @@ class Leader:
             for worker in list_senders(message):
                 self.expected_workers.record_response(worker)
         if isinstance(message, ListingReport):
+            self._shard_lister.handle_report(message)
             return rejections
         if not self._drivers.deliver_message(message) and isinstance(message, Submission):
             reason = RejectionReason.WRONG_RETRAIN if self.term else RejectionReason.NOT_LEADER
@@ -160,7 +165,7 @@ class Leader:
     def list_reachable_workers(self) -> frozenset[int]:
         """Return a hash for each. A shard's workers share one, unless each site has its own files.
 
-        A designated worker has a second one, because no standby can register its files.
+        A designated worker has a second one, because no standby can list its files.
         """
         has_site_files = bool(self._config.snapshots.site_roots or self._config.snapshots.site_partition)
         identities = [worker.identity for worker in self.hub.get_workers()]
@@ -210,7 +215,7 @@ class Leader:
         try:
             await self._consensus.read_membership()
             state = await load_state(self._consensus.store, log, leadership.fence, self._config, self.decoder)
-            term = LeaderTerm(leadership, log, state, self._config, self._metrics, self.peer_clocks)
+            term = LeaderTerm(leadership, log, state, self._config, self._metrics, self.peer_clocks, self._shard_lister)
             self.expected_workers = ExpectedWorkers(self.hub, term)
             await term.execute_plan()
             for worker in self._early_departures:

@@ -37,8 +37,10 @@ async def load_state(
     draft = StateDraft(state, config, time.time())
     pause_recurring_schedules(draft)
     state = draft.state
-    if state is not stored:
-        await log.save_documents(encode_changes(stored, state), fence)
+    # Release 0.5.1 stored its shard registrations under this prefix. The next seal replaces them.
+    deletions = dict.fromkeys(name for name in log.get_documents() if name.startswith("registrations/"))
+    if state is not stored or deletions:
+        await log.save_documents(deletions | encode_changes(stored, state), fence)
         await delete_legacy_keys(store, fence)
     return state
 

@@ -23,6 +23,7 @@ from detnewton.control.transitions import apply_command
 from detnewton.errors import DetnewtonError
 from detnewton.formats.reports import Outcome, RetrainState, RoundSummary
 from detnewton.nodes.coordinator.inputs.listing import WindowLister
+from detnewton.nodes.coordinator.inputs.shard_listings import ShardLister
 from detnewton.nodes.coordinator.leadership.clocks import PeerClocks
 from detnewton.nodes.coordinator.reporting.retrain_lookup import summarize_round
 from detnewton.observability.metrics import CoordinatorMetrics
@@ -64,6 +65,7 @@ class LeaderTerm:
         config: DeploymentConfig,
         metrics: CoordinatorMetrics,
         peer_clocks: PeerClocks,
+        shard_lister: ShardLister,
     ) -> None:
         self.epoch = leadership.epoch
         self.log = log
@@ -74,6 +76,7 @@ class LeaderTerm:
         self.peer_clocks = peer_clocks
         self.changes = ChangeNotifier()
         self.lister = WindowLister(config, log)
+        self.shard_lister = shard_lister
         self.silence_histories: dict[tuple[str, int], SilenceHistory] = {}
         """Of the attempts that have yielded, by retrain id and attempt number."""
         self.requested_ids: set[str] = set()

@@ -5,6 +5,7 @@ import time
 
 from detnewton.control.planning import Observations, list_correctable_retrains
 from detnewton.control.state import FileSet, Retrain
+from detnewton.formats.shard_listings import has_new_files
 from detnewton.nodes.coordinator.inputs.listing import identify_files
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 
@@ -15,6 +16,8 @@ _MAX_DELAY_SECONDS = 2.0
 """A large listing holds the GIL for long, so it waits until the clients have read the new model."""
 _PAUSE_FACTOR = 20
 """While a snapshot is being rewritten, listing it takes at most a twentieth of the leader's time."""
+_MAX_PAUSE_SECONDS = 10.0
+"""Between two listings of the designated workers, whose duration may be that of a timeout."""
 
 
 async def watch_corrections(term: LeaderTerm) -> None:
@@ -29,6 +32,8 @@ async def watch_corrections(term: LeaderTerm) -> None:
     async def check_attempt(key: tuple[str, int]) -> None:
         if files := await _wait_for_correction(term, key, term_start_time):
             await term.execute_plan(Observations(corrections={key: files}))
+        if await _wait_for_new_shard_files(term, key):
+            await term.execute_plan(Observations(resealed_keys={key}))
         checked_keys.add(key)
 
     await term.run_for_each(list_unchecked_keys, check_attempt)
@@ -64,6 +69,30 @@ async def _wait_for_correction(term: LeaderTerm, key: tuple[str, int], term_star
                 return files
         previous = files
     return None
+
+
+async def _wait_for_new_shard_files(term: LeaderTerm, key: tuple[str, int]) -> bool:
+    """Return whether designated workers have files that the attempt's seal lacks.
+
+    A source that is connected and lists nothing is asked again, because its disk may be in the middle of a rewrite.
+    """
+    while (retrain := _index_retrains(term).get(key)) and (seal := term.state.shard_seals.get(retrain.id)):
+        if (listing := term.lister.find_seal(retrain)) is None:
+            return False
+        catalogs, sites = [item.catalog for item in listing.snapshots], term.state.suspended_sites
+        start_time = time.monotonic()
+        fresh = await term.shard_lister.list_shards(catalogs, sites, seal)
+        if any(has_new_files(seal.listings.get(item.digest, {}), fresh[item.snapshot]) for item in catalogs):
+            return True
+        sealed, listed = seal.listings.get(catalogs[0].digest, {}), fresh[catalogs[0].snapshot]
+        if not any(
+            shard not in listed and term.shard_lister.is_connected(item.worker) for shard, item in sealed.items()
+        ):
+            return False
+        await asyncio.sleep(
+            max(STABLE_SECONDS, min(_PAUSE_FACTOR * (time.monotonic() - start_time), _MAX_PAUSE_SECONDS))
+        )
+    return False
 
 
 async def _list_files(term: LeaderTerm, retrain: Retrain) -> FileSet | None:

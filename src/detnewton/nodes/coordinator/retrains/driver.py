@@ -13,12 +13,12 @@ from msgspec.structs import replace
 
 from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
 from detnewton.datasets.fingerprint_cache import FingerprintCache, FingerprintRequest
-from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import Progress
 from detnewton.formats.settings import TimingSettings
 from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
 from detnewton.nodes.coordinator.retrains.served_columns import add_unsampled_columns
+from detnewton.nodes.coordinator.retrains.shard_watcher import ShardWatcher
 from detnewton.nodes.transport.hub import Hub
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.training.retrain.commit import CommitDraft
@@ -29,16 +29,16 @@ from detnewton.training.retrain.instructions import (
     Fingerprint,
     Finish,
     Instruction,
-    ListingsChecked,
     Measure,
     Reply,
-    SaveRegistrations,
+    Reseal,
+    SaveHashes,
 )
 from detnewton.training.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.training.retrain.members import Members
 from detnewton.training.retrain.messages import Acknowledgement, Rejection, RejectionReason, WorkerIdentity
+from detnewton.training.scheduler.holders import RootHash
 from detnewton.training.scheduler.planning import Planner
-from detnewton.training.scheduler.shard_verification import RootHash
 
 T = TypeVar("T")
 Event = Callable[[Members, float], None]
@@ -90,8 +90,6 @@ class MachineDriver:
         self._wakeup = asyncio.Event()
         self._measurements: asyncio.Queue[Measure] = asyncio.Queue()
         self._unhashed_files: list[tuple[str, FileEntry]] = []
-        self._registrations: dict[str, SnapshotRegistration] = {}
-        self._listing_checks: asyncio.Queue[bool] = asyncio.Queue()
         self._progress_time = self._commit_deadline = 0.0
 
     @property
@@ -125,11 +123,6 @@ class MachineDriver:
         self.has_decision.clear()
         return decision
 
-    def take_registrations(self) -> list[SnapshotRegistration]:
-        """Return those that must be saved before the result of any earlier `take_decision` is."""
-        registrations, self._registrations = self._registrations, {}
-        return list(registrations.values())
-
     async def call_machine(self, function: Callable[[RetrainMachine], T]) -> T:
         assert self.machine is not None
         async with self._machine_lock:
@@ -144,15 +137,13 @@ class MachineDriver:
             await asyncio.wrap_future(_EXECUTOR.submit(lambda: None))  # A call outlasts the cancellation of its caller.
             return await run_in_daemon_thread(self.machine.build_commit, 1)
 
-    async def check_listings(self) -> bool:
-        """Return whether the workers' disks still have the closed round's files. If not, the round is discarded."""
-        return not await self.call_machine(RetrainMachine.check_listings) or await self._listing_checks.get()
-
     async def refresh_progress(self) -> None:
         """Call it before an outcome is saved: the last `progress` keeps the errors of the workers, and may be old."""
         self.progress = await self.call_machine(lambda machine: machine.get_progress(time.monotonic()))
 
-    async def run(self, machine_type: type[RetrainMachine], start: RetrainStart, files: FileWatcher) -> None:
+    async def run(
+        self, machine_type: type[RetrainMachine], start: RetrainStart, files: FileWatcher, shards: ShardWatcher
+    ) -> None:
         """Runs until it is cancelled."""
         for snapshot, table, settings, worker_count in files.take_restored_snapshots():
             if not start.table_blobs:  # A resumed retrain adopts the tables of its own checkpoint.
@@ -170,7 +161,7 @@ class MachineDriver:
         _EXECUTOR.submit(self._planner.placement.add_retrain, *retrain)
         self._hub.set_assignment(machine.assignment)
         await run_until_first_exit(
-            self._pass_instructions(machine), self._measure_splits(files), self._hash_files(files)
+            self._pass_instructions(machine, shards), self._measure_splits(files), self._hash_files(files)
         )
 
     def close(self) -> None:
@@ -178,7 +169,7 @@ class MachineDriver:
         _EXECUTOR.submit(self._planner.placement.remove_retrain, self._planner.slot)
         self._hub.set_assignment(None, self._planner.slot)
 
-    async def _pass_instructions(self, machine: RetrainMachine) -> None:
+    async def _pass_instructions(self, machine: RetrainMachine, shards: ShardWatcher) -> None:
         while True:
             self._wakeup.clear()
             async with self._machine_lock:
@@ -199,10 +190,10 @@ class MachineDriver:
                         self._measurements.put_nowait(instruction)
                     case Fingerprint(files):
                         self._unhashed_files += files
-                    case SaveRegistrations(registrations):
-                        self._registrations.update((item.snapshot, item) for item in registrations)
-                    case ListingsChecked(is_current):
-                        self._listing_checks.put_nowait(is_current)
+                    case Reseal(names):
+                        shards.require_reseal(names)
+                    case SaveHashes(hashes):
+                        shards.add_hashes(hashes)
                     case _:
                         self._decision = instruction
                         self.has_decision.set()
@@ -254,7 +245,7 @@ class MachineDriver:
         requests = dict[tuple[str, FileEntry], FingerprintRequest]()
 
         def poll_results(added: list[tuple[str, FileEntry]]) -> dict[tuple[str, FileEntry], RootHash]:
-            requests.update((item, FingerprintRequest((files.locate_file(*item),))) for item in added)
+            requests.update((item, FingerprintRequest(files.locate_file(*item))) for item in added)
             pairs = zip(list(requests), cache.poll_results(list(requests.values())), strict=True)
             results = {item: RootHash(r.fingerprint, r.error, r.is_stalled, r.block_list) for item, r in pairs if r}
             for item in (item for item, result in results.items() if result.fingerprint):

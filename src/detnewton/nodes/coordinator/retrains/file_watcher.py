@@ -299,6 +299,7 @@ class FileWatcher:
             stored_id_columns=id_columns if names else None,
             row_group_byte_count=byte_count,
             site_readers=self._term.config.snapshots.site_readers,
+            find_site=self._location.find_site,
         )
 
 

@@ -2,16 +2,14 @@
 
 import time
 
-from msgspec.structs import replace
-
 from detnewton.concurrency.tasks import run_until_first_exit, wait_for_event
-from detnewton.control.registrations import build_context, find_registrations
 from detnewton.control.state import Retrain
 from detnewton.errors import DetnewtonError
-from detnewton.nodes.coordinator.inputs.listing import build_attempt_spec, identify_snapshots
+from detnewton.nodes.coordinator.inputs.listing import build_attempt_spec
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.nodes.coordinator.retrains.driver import MachineDriver
 from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
+from detnewton.nodes.coordinator.retrains.shard_watcher import SealState, ShardWatcher
 from detnewton.storage.log.entry import Channel
 from detnewton.training.retrain.instructions import Finish
 from detnewton.training.retrain.machine import RetrainStart
@@ -23,14 +21,14 @@ async def wait_for_return(term: LeaderTerm, driver: MachineDriver, partial: Retr
 
     Raise `DetnewtonError` if the probe fails.
     """
-    files = FileWatcher(term, partial)
+    files, shards = FileWatcher(term, partial), ShardWatcher(term, partial)
     await term.log.get_next_version()
     published = term.log.get_channel(Channel.PUBLISHED, partial.request.model)
     if (window := await files.wait_for_window()) is None or files.listing is None or published is None:
         return True
 
     async def wait_for_evidence() -> bool:
-        while files.changed_files is None:
+        while files.changed_files is None and shards.state is not SealState.SUPERSEDED:
             if await wait_for_event(driver.has_decision, POLL_SECONDS):
                 decision = driver.take_decision()
                 if isinstance(decision, Finish) and decision.outcome != RETURNED:
@@ -38,18 +36,15 @@ async def wait_for_return(term: LeaderTerm, driver: MachineDriver, partial: Retr
                 return True
         return True
 
-    snapshots = identify_snapshots(term.state, partial.request, files.listing)
-    context = build_context(partial, term.config.snapshots.trust_unverified_copies)
     start = RetrainStart(
         retrain_id=partial.id,
         spec=build_attempt_spec(partial, files.listing),
         window=window,
         epoch=term.epoch,
-        registrations=find_registrations(term.state, snapshots),
-        registration_context=replace(context, is_operator_request=False),
+        shard_listings=await shards.wait_for_listings(window.catalogs),
         age_seconds=time.time() - partial.attempt.submitted_at,
         attempt=0,
         published_model=await term.log.coefficients.load_ids(published.decode_model()),
     )
-    probe = driver.run(ReturnProbe, start, files)
-    return bool(await run_until_first_exit(wait_for_evidence(), probe, files.run(lambda: True)))
+    probe = driver.run(ReturnProbe, start, files, shards)
+    return bool(await run_until_first_exit(wait_for_evidence(), probe, files.run(lambda: True), shards.run()))

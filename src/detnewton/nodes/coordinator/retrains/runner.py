@@ -6,7 +6,6 @@ import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -19,16 +18,15 @@ from detnewton.concurrency.tasks import (
     wait_for_event,
     wait_for_first,
 )
-from detnewton.control.commands import FailAttempt, RecordContent, RegisterShards, SkipSnapshots
+from detnewton.control.commands import FailAttempt, SkipSnapshots
 from detnewton.control.labels import report_omitted_columns
 from detnewton.control.planning import MAX_RUNNING_COUNT, Activity, Observations, plan_commands
-from detnewton.control.registrations import build_context, find_registrations
 from detnewton.control.snapshots import find_failures
-from detnewton.control.state import Origin, Retrain, SnapshotId
+from detnewton.control.state import Origin, Retrain
 from detnewton.errors import DetnewtonError, InputError, MissingClassError
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.splits import FileEntry
-from detnewton.nodes.coordinator.inputs.listing import build_attempt_spec, identify_files, identify_snapshots
+from detnewton.nodes.coordinator.inputs.listing import build_attempt_spec, identify_files
 from detnewton.nodes.coordinator.inputs.window import WindowListing
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.nodes.coordinator.retrains.admission import MemoryAdmission, MemoryRequest
@@ -36,6 +34,7 @@ from detnewton.nodes.coordinator.retrains.driver import MachineDriver
 from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
 from detnewton.nodes.coordinator.retrains.gate_inputs import read_review_context
 from detnewton.nodes.coordinator.retrains.sampling_conflicts import find_sampling_conflicts
+from detnewton.nodes.coordinator.retrains.shard_watcher import SealState, ShardWatcher
 from detnewton.storage.log.entry import Channel
 from detnewton.training.retrain.commit import CommitDraft
 from detnewton.training.retrain.instructions import CloseRound, Commit, Finish
@@ -89,11 +88,7 @@ class RetrainRunner:
         self._is_confirming = False
         self._missing_names: set[str] = set()
         """The shards and files that some round of this run has lacked."""
-        self._snapshots: list[SnapshotId] = []
-        self._content: RecordContent | None = None
-        """The last one that was executed."""
-        self._listed_revision = retrain.request_revision
-        """That of the last request after which the machine has required listings."""
+        self._shards = ShardWatcher(term, retrain)
         self._silence = term.silence_histories.pop(self._key, SilenceHistory())
 
     @property
@@ -121,7 +116,8 @@ class RetrainRunner:
     async def run(self) -> None:
         """Return when the retrain and its renewal have finished, or it is superseded, cancelled or requeued.
 
-        It also returns, with the attempt still running, if the workers' memory is needed for other retrains.
+        It also returns, with the attempt still running, if the workers' memory is needed for other retrains, or the
+        designated workers have listed other files.
 
         A write must not be cancelled, so each is made here, and everything that waits can be interrupted.
         """
@@ -140,14 +136,14 @@ class RetrainRunner:
                         continue
                     if decision is None and await wait_for_event(self._driver.has_decision, self._driver.timer_seconds):
                         decision = self._driver.take_decision()
-                    await self._save_registrations()
+                    await self._save_seal()
                     if isinstance(decision, Finish):
                         if self.is_renewing:
                             return
                         await self._save_outcome(decision.outcome, files)
                     elif decision is not None and await self._commit_round(decision, files):
                         decision = None
-                await self._save_registrations()
+                await self._save_seal()
                 await self._save_silence()
             except UnfitSnapshotsError as error:
                 assert files.listing is not None
@@ -155,15 +151,8 @@ class RetrainRunner:
             except InputError as error:
                 await self._save_input_error(error)
 
-    async def _save_registrations(self) -> None:
-        if registrations := self._driver.take_registrations():
-            await self._term.execute_command(RegisterShards(registrations, self._snapshots))
-
-    async def _save_content(self, decision: CloseRound) -> None:
-        revision = self._listed_revision if decision.is_content_confirmed else 0
-        command = RecordContent(*self._key, decision.content_digest, revision)
-        if decision.content_digest and command != self._content and not self.is_renewing:
-            self._content = command
+    async def _save_seal(self) -> None:
+        if (command := self._shards.take_command()) and not self.is_renewing:
             await self._term.execute_command(command)
 
     def _observe_change(self) -> Observations | None:
@@ -234,15 +223,12 @@ class RetrainRunner:
             if attempt.origin is Origin.RETURNED_DATA:  # The partial model is the best start, whatever was requested.
                 initial_model = None if request.settings.warm_start else resume.published_model
             context = await read_review_context(term.log, term.config, request.model, resume, attempt.failed_check)
-            self._snapshots = identify_snapshots(term.state, request, files.listing)
-            is_trusting = term.config.snapshots.trust_unverified_copies
             start = RetrainStart(
                 retrain_id=retrain.id,
                 spec=build_attempt_spec(retrain, files.listing),
                 window=window,
                 epoch=term.epoch,
-                registrations=find_registrations(term.state, self._snapshots),
-                registration_context=build_context(retrain, is_trusting),
+                shard_listings=await self._shards.wait_for_listings(window.catalogs),
                 age_seconds=max(0.0, time.time() - attempt.submitted_at),
                 attempt=attempt.number,
                 review_context=replace(context, suspended_sites=files.listing.spec.suspended_sites),
@@ -253,7 +239,10 @@ class RetrainRunner:
                 **msgspec.structs.asdict(resume),
             )
             await run_until_first_exit(
-                self._driver.run(RetrainMachine, start, files), files.run(self._is_stalled), self._resume_silence()
+                self._driver.run(RetrainMachine, start, files, self._shards),
+                files.run(self._is_stalled),
+                self._shards.run(),
+                self._resume_silence(),
             )
         except Exception as error:
             self._error = error
@@ -274,7 +263,8 @@ class RetrainRunner:
 
     def _is_current(self) -> bool:
         if self._publication is None:
-            return self._term.is_running(self.retrain) and not self._admission_request.is_revoked
+            is_replaced = self._admission_request.is_revoked or self._shards.state is SealState.SUPERSEDED
+            return self._term.is_running(self.retrain) and not is_replaced
         (version, published_at), machine = self._publication, self._driver.machine
         published = self._term.state.get_model(self.retrain.request.model).publication
         if (machine and machine.is_finished) or published is None or published.version > version:
@@ -286,10 +276,6 @@ class RetrainRunner:
         while self._is_current() and self._error is None and self._observe_change() is None:
             await asyncio.sleep(self._driver.timer_seconds)
 
-    async def _wait_for_end(self) -> None:
-        while self._is_current() and self._error is None:
-            await asyncio.sleep(self._driver.timer_seconds)
-
     async def _confirm_files(self, files: FileWatcher, missing_names: list[str]) -> bool:
         """Return whether the seal still holds, apart from missing files. False if interrupted."""
         names = set(missing_names)
@@ -297,14 +283,18 @@ class RetrainRunner:
         def is_included(entry: FileEntry) -> bool:
             return names.isdisjoint((entry.shard, entry.path))
 
+        async def wait_until_sealed() -> bool:
+            return await self._shards.wait_until_sealed() and await files.wait_until_sealed(is_included)
+
         self._is_confirming = True
-        if is_confirmed := await wait_for_first(files.wait_until_sealed(is_included), self._wait_for_interruption()):
+        if is_confirmed := await wait_for_first(wait_until_sealed(), self._wait_for_interruption()):
             self._is_confirming = False
         return bool(is_confirmed)
 
     async def _save_outcome(self, outcome: Outcome, files: FileWatcher) -> None:
         await self._driver.refresh_progress()
         files.require_reseal()  # A file that is being replaced looks invalid.
+        self._shards.require_reseal()
         if await self._confirm_files(files, []):
             if files.listing and (verdicts := self._find_unusable_snapshots(files.listing, outcome)):
                 raise UnfitSnapshotsError(verdicts, is_permanent=False)
@@ -338,7 +328,6 @@ class RetrainRunner:
 
         A round with an outcome waits for any reseal that is under way.
         """
-        await self._save_content(decision)
         start_time = time.monotonic()
         draft, seconds = await self._driver.build_commit(), time.monotonic() - start_time
         is_confirmed, needs_check = self.is_renewing, False
@@ -352,8 +341,7 @@ class RetrainRunner:
                 if self.retrain.id in self._term.requested_ids:  # The request may announce a rewrite.
                     self._term.requested_ids.remove(self.retrain.id)
                     is_confirmed, needs_check = self.is_renewing, True
-                    revision = self._listed_revision = self._term.state.retrains[self.retrain.id].request_revision
-                    await self._driver.call_machine(partial(RetrainMachine.record_request, request_revision=revision))
+                is_confirmed &= self.is_renewing or self._shards.is_sealed
                 if is_saved := is_confirmed or draft.record.outcome is None:
                     await self._save_commit(draft.set_version(version), seconds)
             if needs_check:
@@ -363,10 +351,7 @@ class RetrainRunner:
                 return True
             if not (is_confirmed := await self._confirm_files(files, draft.record.model.missing_shards)):
                 return False
-            if not (is_current := await wait_for_first(self._driver.check_listings(), self._wait_for_end())):
-                return is_current is not None
-            await self._save_registrations()
-            await self._save_content(decision)
+            await self._save_seal()
 
     def _start_reseal(self, decision: CloseRound, draft: CommitDraft, files: FileWatcher) -> None:
         """Start the reseal or the check of the marker that a closed round calls for.
@@ -378,6 +363,8 @@ class RetrainRunner:
         has_new_omissions = not missing_names <= self._missing_names
         self._missing_names |= missing_names
         is_unprotected = decision.has_new_rows and not files.has_marker_file
+        if has_failed:
+            self._shards.require_reseal()
         if has_failed or has_new_omissions or is_unprotected:
             files.suggest_reseal()
         else:
