@@ -40,22 +40,36 @@ class LoadedRows:
 
 
 def _read_features(block):
-    cells = block.tiles[:, : len(block.units)].astype(np.float64)
-    cells[:, block.error_columns] += block.error_tiles[:, : len(block.error_columns)]
+    cells = block.tiles.read_columns(block.positions).astype(np.float64)
+    cells[:, block.error_columns] += block.tiles.read_columns(block.error_positions)
     return cells.transpose(0, 2, 1).reshape(-1, len(block.units))[: block.row_count] * block.units + block.shifts
 
 
 def load_shard(
-    directory, shard="shard", settings=None, *, thread_count=2, part_count=1, max_chunk_bytes=10**9, memory=None
+    directory,
+    shard="shard",
+    settings=None,
+    *,
+    thread_count=2,
+    part_count=1,
+    max_chunk_bytes=10**9,
+    memory=None,
+    keeps_row_groups=False,
+    encoding=None,
 ):
-    """Load every part of every file of `shard`, with the features of its first file."""
+    """Load every part of every file of `shard`, with the features of `encoding`, or else of its first file."""
     files, settings = find_shard_files(str(directory), shard), settings or DataSettings()
-    loaded = LoadedRows(find_feature_names(files[:1], settings)[0], [], [])
+    loaded = LoadedRows(
+        encoding.list_feature_names() if encoding else find_feature_names(files[:1], settings)[0], [], []
+    )
     for file in files:
         entry = FileEntry(0, shard, file.path.rpartition("/")[2], file.size, file.format is FileFormat.PARQUET)
         for part in range(part_count):
             reader = SplitReader(
-                SplitSource(Split(entry, part, part_count), (file,), "", 0, False), settings, loaded.feature_names
+                SplitSource(Split(entry, part, part_count, (), keeps_row_groups), (file,), "", 0, False),
+                settings,
+                loaded.feature_names,
+                encoding,
             )
             chunks = [
                 reader.load_chunk(span, memory or TileMemory(), thread_count, lambda _share: None)

@@ -42,6 +42,7 @@
 - [Compiling the kernels: Numba, with a cache of the machine code](kernel-compilation.md)
 - [Storing any column in float32](storage-precision.md)
 - [A page decoder of our own](parquet-decoder.md)
+- [Cells of 1, 2 and 4 bytes](narrow-cells.md)
 - [Loading a shard](loading.md)
 - [Small Parquet files are read as one](small-files.md)
 - [Loading splits](split-loading.md)
@@ -82,6 +83,7 @@
 - [Unfit hours in `train`, and units from labels](train-windows.md)
 - [The release gate](release-gate.md)
 - [Missing values and categorical columns](encoding.md)
+- [Parts of a file keep its row groups whole](whole-row-groups.md)
 - [A warm hour loads with the previous encoding, and checks it](encoding-reuse.md)
 - [`train --warm-start` takes a coarse Hessian first](warm-start-without-a-reference.md)
 - [One meaning for a cell](cell-meaning.md)
@@ -129,6 +131,8 @@
 - [Replicas with different releases](mixed-releases.md)
 - [The control state is stored under the archive's head](documents-under-the-head.md)
 - [Cluster identity and proven backups](cluster-identity.md)
+- [Only a command creates a history](explicit-bootstrap.md)
+- [DNS outages, and readers that use up the descriptors](dns-outages-and-descriptors.md)
 - [One importer for the state of earlier releases](state-importer.md)
 - [Evicting a silent replica](eviction.md)
 - [Catching up with a year of entries](bulk-catch-up.md)

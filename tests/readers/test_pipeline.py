@@ -105,7 +105,7 @@ def test_split_can_leave_its_scan_between_its_chunks(tmp_path, monkeypatch):
 def test_chunk_counts_the_whole_mapping_of_its_tiles(tmp_path, monkeypatch):
     monkeypatch.setattr("detnewton.numerics.tile_memory._MIN_ROUNDED_BYTES", 1000)
     [chunk] = load_rows(write_sources(tmp_path, [100])).chunks
-    assert chunk.byte_count > len(chunk.slices[0].block.tiles.base.base) == 2**21
+    assert chunk.byte_count > len(chunk.slices[0].block.tiles.memory.base.base) == 2**21
 
 
 @pytest.mark.parametrize(("memory_limit", "is_kept"), [(10**8, True), (4 * 10**6, False)])
@@ -186,7 +186,10 @@ def test_part_of_a_row_group_counts_all_the_bytes_that_it_reads(tmp_path):
     assert pipeline.read_byte_count == pytest.approx(5 * source.files[0].size, rel=0.01)
 
 
-def test_vector_row_group_above_the_limit_is_decoded_in_batches(tmp_path, monkeypatch, used_byte_counts):
+@pytest.mark.parametrize("uses_arrow", [False, True])
+def test_vector_row_group_above_the_limit_is_decoded_in_batches(tmp_path, monkeypatch, used_byte_counts, uses_arrow):
+    if uses_arrow:
+        monkeypatch.setattr("detnewton.readers.vector_columns.decode_vectors", lambda *_arguments: None)
     monkeypatch.setattr("detnewton.readers.vector_columns._BATCH_CELL_COUNT", 1)
     values = np.random.default_rng(0).random((30_000, 3))
     source = write_sources(tmp_path, [30_000], lambda _index, columns: columns.update(v=list(values)))[0]

@@ -5,7 +5,6 @@ from collections.abc import Mapping, Sequence
 from detnewton.control.commands import RecordContent
 from detnewton.control.draft import StateDraft
 from detnewton.control.state import Origin, Retrain
-from detnewton.formats.catalog import Catalog
 from detnewton.formats.content_digests import compute_content_digest, list_worker_files
 from detnewton.formats.shard_listings import (
     ShardListings,
@@ -14,6 +13,7 @@ from detnewton.formats.shard_listings import (
     outdate_listings,
     replace_listings,
 )
+from detnewton.formats.snapshot_manifest import SnapshotManifest
 
 
 def is_seal_current(seal: ShardSeal, retrain: Retrain) -> bool:
@@ -22,7 +22,10 @@ def is_seal_current(seal: ShardSeal, retrain: Retrain) -> bool:
 
 
 def build_seal(
-    retrain: Retrain, catalogs: Sequence[Catalog], previous: ShardSeal | None, fresh: Mapping[str, ShardListings]
+    retrain: Retrain,
+    catalogs: Sequence[SnapshotManifest],
+    previous: ShardSeal | None,
+    fresh: Mapping[str, ShardListings],
 ) -> ShardSeal:
     """`fresh` is by snapshot. `retrain` must have been read before those listings began."""
     listings = {}
@@ -40,7 +43,7 @@ def build_seal(
     )
 
 
-def build_content_command(retrain_id: str, catalogs: Sequence[Catalog], seal: ShardSeal) -> RecordContent:
+def build_content_command(retrain_id: str, catalogs: Sequence[SnapshotManifest], seal: ShardSeal) -> RecordContent:
     """Return the command that stores `seal`."""
     files, is_complete = [], True
     for catalog in catalogs:

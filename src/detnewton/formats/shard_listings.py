@@ -1,4 +1,4 @@
-"""The files of the shards that neither the root nor a producer's hashes describe, as their designated workers list them.
+"""The files of the shards that neither the root nor a producer's hashes describe, as designated workers list them.
 
 See journal/decisions/holders.md.
 """
@@ -10,7 +10,7 @@ from collections.abc import Mapping
 import msgspec
 from msgspec.structs import replace
 
-from detnewton.formats.splits import FileEntry, ShardExpectation
+from detnewton.formats.splits import FileEntry
 
 
 class ShardListing(msgspec.Struct, frozen=True, array_like=True):
@@ -39,12 +39,7 @@ class ShardSeal(msgspec.Struct, frozen=True, kw_only=True):
     request_revision: int
     """That of the request after which all listings that are not outdated were made."""
     listings: dict[str, dict[str, ShardListing]]
-    """By `Catalog.digest`, then by shard."""
-
-
-def needs_worker_listing(shard: ShardExpectation) -> bool:
-    """Return whether neither the leader's listing nor a hash for each file identifies the shard's files."""
-    return not (shard.files or (shard.file_fingerprints and all(shard.file_fingerprints.values())))
+    """By `SnapshotManifest.digest`, then by shard."""
 
 
 def select_stable_listings(first: ShardListings, second: ShardListings) -> dict[str, ShardListing]:

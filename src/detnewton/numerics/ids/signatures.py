@@ -12,10 +12,10 @@ INTERLEAVED_SUM_COUNT = 4
 
 ID_KERNELS = {
     "numerics.ids.row_kernels": {
-        "evaluate_rows": "f3 f3 B1 d1 d1 d1 d1 f1 d1",
-        "add_squared_norms": "f3 l1 d1 d1 d1",
+        "evaluate_rows": "l1 l2 B1 d1 d2 d2 d1 f1 d2",
+        "add_squared_norms": "l1 l1 d1 d1 d1",
         "select_rows": "d1 d0 d1 d1 l1 l1",
-        "measure_extremes": "f3 l1 f1 d1 i1",
+        "measure_extremes": "l1 l1 f1 d1 i1",
         "add_id_margins": "l2",
         "add_id_products": "l2 ?0 d1",
         "count_votes": "l2 i1 i1 d1",
@@ -48,7 +48,7 @@ ID_KERNELS = {
         "merge_votes": "l1 i1 d1 i1 d1",
     },
     "numerics.ids.hash_kernels": {"hash_texts": "B1 l1 l1 L1 ?1", "hash_integers": "L1 l0 L1"},
-    "readers.parquet.kernels.id_pages": {"decode_id_chunks": "l2 B1 L2 L1 I1 l1", "expand_slots": "L1 I1 L1 I1 L1"},
+    "readers.parquet.kernels.id_pages": {"decode_id_chunks": "l2 l1 L2 L1 I1 l1", "expand_slots": "L1 I1 L1 I1 L1"},
     "numerics.ids.search_kernels": {"search_keys": "I1 l1 L1 L1 f1 L2 f2"},
     "numerics.ids.key_kernels": {
         "insert_keys": "L1 I1 L1 l1 I1",

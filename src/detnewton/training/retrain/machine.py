@@ -20,12 +20,12 @@ import msgspec
 import numpy as np
 
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.formats.catalog import Window
 from detnewton.formats.codec import FORMAT_VERSION, compute_digest, encode_value
 from detnewton.formats.content_digests import WorkerFiles, compute_content_digest, list_worker_files
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSettings
 from detnewton.formats.shard_listings import ShardListings
+from detnewton.formats.snapshot_manifest import Window
 from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.model import Model
 from detnewton.model.encoding import Encoding
@@ -175,7 +175,6 @@ class RetrainMachine:
         self._resumed: tuple[SplitTable, str] | None = None
         self._round: Round | None = None
         """None between rounds."""
-        self._sent_digests: set[str] = set()
         self._assessment: Assessment | None = None
         self._closed: ClosedRound | None = None
         """Set from the close of a round until its commit is confirmed."""
@@ -547,13 +546,10 @@ class RetrainMachine:
             epoch,
             reopen_count,
             is_renewal,
-            float(supervisor.table.byte_counts.sum()),
-            self._sent_digests,
             self._start.thread_count,
             holds_rows=may_hold_rows and is_pilot_possible(self._parent.checkpoint, self.members.workers),
         )
         self.members.pilot, self.members.needs_pilot = None, False
-        self._sent_digests = set(self._round.recorded_request.vectors)
         supervisor.open_request(self._round.collector, is_included, [], now)
         self._assessment, self._check_time, request = None, -math.inf, self._round.collector.request
         self._send_allocations()
@@ -582,6 +578,8 @@ class RetrainMachine:
         supervisor.assess_request(now)
         is_timed_out = now >= self.members.reporter.round_start_time + _RENEWAL_SECONDS
         busy_workers = [worker for worker in self.members.workers.values() if worker.has_work and worker.is_connected]
+        if supervisor.scheduler.transit.moving_parts and not is_timed_out:
+            return
         if supervisor.quorum_time < math.inf:
             if is_timed_out or not any(worker.is_responsive and not worker.is_slow for worker in busy_workers):
                 self._close_round(supervisor, self._round, now)

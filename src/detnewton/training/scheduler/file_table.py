@@ -1,17 +1,15 @@
 """The sealed files of one snapshot under consecutive indices, and the source of each."""
 
 import enum
-from collections.abc import Callable
 from functools import cached_property
 from itertools import repeat
 
 import numpy as np
-from msgspec.structs import replace
 
-from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_array
 from detnewton.formats.fingerprints import get_byte_count
-from detnewton.formats.shard_listings import ShardListings, needs_worker_listing
+from detnewton.formats.shard_listings import ShardListings
+from detnewton.formats.snapshot_manifest import ShardSource, SnapshotManifest
 from detnewton.formats.splits import FileEntry
 
 
@@ -28,71 +26,74 @@ class Source(enum.IntEnum):
     """Nothing. It has no files, and is missing data at its upper bound."""
 
 
-def compute_files_key(catalog: Catalog, listings: ShardListings) -> str:
+_SOURCES = np.array([Source[source.name] for source in ShardSource], np.int8)
+"""By `ShardSource`."""
+
+
+def compute_files_key(catalog: SnapshotManifest, listings: ShardListings) -> str:
     """Return `FileTable.key`."""
     sources = [(shard, item.worker, item.files) for shard, item in sorted(listings.items()) if not item.is_outdated]
     return catalog.key + (compute_digest(encode_array(sources))[:32] if sources else "")
 
 
 class FileTable:
-    """Immutable, and shared by the retrains of the same files. The files are in the order of their shards."""
+    """Immutable, and shared by the retrains of the same files. The files that workers have listed come last."""
 
-    def __init__(self, catalog: Catalog, listings: ShardListings, find_site: Callable[[str], str]) -> None:
-        """`find_site` returns the `FileEntry.site` of a path."""
+    def __init__(self, catalog: SnapshotManifest, listings: ShardListings) -> None:
         self.catalog = catalog
         self.key = compute_files_key(catalog, listings)
-        self.entries: list[FileEntry] = []
-        """`FileEntry.fingerprint` is the producer's hash, if there is one."""
+        self.shard_names = catalog.shard_columns.names
+        self.shard_sources = _SOURCES[np.fromiter(catalog.shard_columns.sources, np.intp, len(self.shard_names))]
         self.source_workers: dict[int, str] = {}
         """By the index of each shard whose source is `WORKER`."""
-        sources, starts = [], [0]
-        for shard_index, shard in enumerate(catalog.shards):
-            hashes = shard.file_fingerprints or {}
-            if shard.files:
-                sources.append(Source.ROOT)
-                self.entries += shard.files
-            elif not needs_worker_listing(shard):
-                sources.append(Source.PRODUCER)
-                for path, fingerprint in sorted(hashes.items()):
-                    is_splittable = path.endswith(".parquet") or fingerprint in catalog.block_lists
-                    fields = get_byte_count(fingerprint), is_splittable, "", find_site(path), 0, fingerprint
-                    self.entries.append(FileEntry(0, shard.shard, path, *fields))
-            elif (listing := listings.get(shard.shard)) and not listing.is_outdated:
-                sources.append(Source.WORKER)
-                self.source_workers[shard_index] = listing.worker
-                self.entries += (replace(file, fingerprint=hashes.get(file.path, "")) for file in listing.files)
-            else:
-                sources.append(Source.UNLISTED)
-            starts.append(len(self.entries))
-        self.shard_sources = np.array(sources, np.int8)
-        self.file_counts = np.diff(starts)
-        """`shard_sources` and `file_counts` are by shard. The arrays below are by file."""
-        self.shard_indices = np.repeat(np.arange(len(sources)), self.file_counts)
+        self._worker_files: list[FileEntry] = []
+        worker_shard_indices = []
+        for shard, listing in sorted(listings.items()):
+            if not listing.is_outdated:
+                shard_index = self.shard_name_indices[shard]
+                self.shard_sources[shard_index], self.source_workers[shard_index] = Source.WORKER, listing.worker
+                self._worker_files += listing.files
+                worker_shard_indices += [shard_index] * len(listing.files)
+        columns = catalog.file_columns
+        self.paths = columns.paths + [file.path for file in self._worker_files]
+        """This and the three arrays below are by file."""
+        self.shard_indices = np.array(columns.shard_indices + worker_shard_indices, np.intp)
         self.sources = self.shard_sources[self.shard_indices]
-        self.byte_counts = np.array([file.byte_count for file in self.entries], np.int64)
+        self.byte_counts = np.array(columns.byte_counts + [file.byte_count for file in self._worker_files], np.int64)
 
     def __len__(self) -> int:
-        return len(self.entries)
+        return len(self.paths)
+
+    @cached_property
+    def entries(self) -> list[FileEntry]:
+        """`FileEntry.fingerprint` is the producer's hash, if there is one."""
+        return self.catalog.file_entries + self._worker_files
+
+    @cached_property
+    def file_counts(self) -> np.ndarray:
+        """By shard."""
+        return np.bincount(self.shard_indices, minlength=len(self.shard_names))
 
     @cached_property
     def has_producer_hash(self) -> np.ndarray:
-        return np.array([bool(file.fingerprint) for file in self.entries], bool)
+        fingerprints = self.catalog.file_columns.fingerprints + [""] * len(self._worker_files)
+        return np.fromiter(map(bool, fingerprints), bool, len(self))
 
     @cached_property
     def copy_byte_counts(self) -> np.ndarray:
-        """The size of a valid copy. It differs from `byte_counts` where a source's file contradicts its hash."""
+        """The size of a valid copy. It differs from `byte_counts` where the root's file contradicts its hash."""
         byte_counts = self.byte_counts.copy()
-        indices = np.flatnonzero(self.has_producer_hash & (self.sources != Source.PRODUCER)).tolist()
+        indices = np.flatnonzero(self.has_producer_hash & (self.sources == Source.ROOT)).tolist()
         byte_counts[indices] = [get_byte_count(self.entries[index].fingerprint) for index in indices]
         return byte_counts
 
     @cached_property
     def path_indices(self) -> dict[str, int]:
-        return {file.path: index for index, file in enumerate(self.entries)}
+        return dict(zip(self.paths, range(len(self)), strict=True))
 
     @cached_property
     def shard_name_indices(self) -> dict[str, int]:
-        return {shard.shard: index for index, shard in enumerate(self.catalog.shards)}
+        return dict(zip(self.shard_names, range(len(self.shard_names)), strict=True))
 
     def find_indices(self, paths: list[str]) -> np.ndarray:
         """Return the index of each of `paths`, or -1 if the snapshot has no such file."""

@@ -73,7 +73,7 @@ class Holders:
         """The copies that have no hash yet."""
         self._newly_hashed_indices: list[int] = []
         self._blocked_shards: dict[Worker, dict[int, str]] = {}
-        """By designated worker and shard index: why no copy is used, if the worker shows the manifest to be outdated."""
+        """By designated worker and shard index: why no copy is used, if it shows the manifest to be outdated."""
         self._resized_indices: set[int] = set()
         """The root's files whose size contradicts their hash, and of which a worker has a copy of the right size."""
         for listing in listings.values():
@@ -151,9 +151,10 @@ class Holders:
         """Return `ShardListing.fingerprints` for those of `shards` whose source is a worker."""
         files, hashes = self.files, dict[str, dict[str, str]]()
         for shard_index in filter(files.source_workers.__contains__, files.find_shard_indices(shards)):
-            start, stop = files.shard_indices.searchsorted([shard_index, shard_index + 1]).tolist()
-            indices = filter(self._content_hashes.__contains__, range(start, stop))
-            hashes[files.catalog.shards[shard_index].shard] = {
+            indices = filter(
+                self._content_hashes.__contains__, np.flatnonzero(files.shard_indices == shard_index).tolist()
+            )
+            hashes[files.shard_names[shard_index]] = {
                 files.entries[index].path: self._content_hashes[index] for index in indices
             }
         return hashes
@@ -233,7 +234,7 @@ class Holders:
         holding = Holding(files, disk.indices, True, inventory.file_count, inventory.is_marked)
         extra_sources = {index: files.shard_sources[index] for index in disk.extra_paths}
         holding.unlisted_shards = {
-            files.catalog.shards[index].shard for index, source in extra_sources.items() if source == Source.UNLISTED
+            files.shard_names[index] for index, source in extra_sources.items() if source == Source.UNLISTED
         }
         if self._is_source_worker(worker):
             self._check_source_files(worker, disk, holding)

@@ -255,4 +255,6 @@ def compute_split_key(snapshot: str, split: Split) -> int:
     """Return a name for `split` that is the same in every retrain and under every leader, until a file is replaced."""
     # A worker's preload of a producer's file, which has no version, does not know its fingerprint.
     files = [(*file.identity, file.version and file.fingerprint) for file in split.files]
-    return xxhash.xxh3_64_intdigest(encode_value((snapshot, files, split.part, split.part_count)))
+    return xxhash.xxh3_64_intdigest(
+        encode_value((snapshot, files, split.part, split.part_count, split.keeps_row_groups))
+    )

@@ -4,9 +4,9 @@ from collections.abc import Collection, Mapping
 
 import numpy as np
 
-from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.shard_listings import ShardListings
+from detnewton.formats.snapshot_manifest import SnapshotManifest, Window
 from detnewton.formats.splits import FileEntry
 from detnewton.training.scheduler.file_table import FileTable, compute_files_key
 from detnewton.training.scheduler.holders import Holders, RootHash
@@ -32,7 +32,7 @@ class Planner:
         self.memory_limits = memory_limits or MemoryLimits()
         self.placement = placement or Placement()
         self._tables: dict[tuple[str, str, DataSettings], tuple[SnapshotTable, int, int]] = {}
-        """By snapshot, `Holders.table_key` and settings: the table, its worker count, and the last retrain to use it."""
+        """By snapshot, `Holders.table_key` and settings: the table, its worker count, and its last retrain."""
         self._file_tables: dict[tuple[str, str], FileTable] = {}
         """Of the last window, by snapshot and key."""
         self._file_inventories: dict[str, dict[str, FileInventory]] = {}
@@ -52,12 +52,12 @@ class Planner:
         return self.retrain_count
 
     def create_holders(self, window: Window, shard_listings: Mapping[str, ShardListings]) -> list[Holders]:
-        """Return them by age. `shard_listings` are by `Catalog.digest`."""
+        """Return them by age. `shard_listings` are by `SnapshotManifest.digest`."""
         known, self._file_tables, holders = self._file_tables, {}, []
         for age, catalog in enumerate(window.catalogs):
             listings = shard_listings.get(catalog.digest, {})
             key = catalog.snapshot, compute_files_key(catalog, listings)
-            files = known[key] if key in known else FileTable(catalog, listings, window.find_site)
+            files = known[key] if key in known else FileTable(catalog, listings)
             self._file_tables[key] = files
             root_hashes, _ = self._root_hashes.get(catalog.snapshot, ({}, 0))
             self._root_hashes[catalog.snapshot] = root_hashes, self.retrain_count
@@ -79,7 +79,9 @@ class Planner:
     def forget_snapshot(self, snapshot: str) -> None:
         self._tables = {key: entry for key, entry in self._tables.items() if key[0] != snapshot}
 
-    def adopt_table(self, catalog: Catalog, settings: DataSettings, table: SnapshotTable, worker_count: int) -> None:
+    def adopt_table(
+        self, catalog: SnapshotManifest, settings: DataSettings, table: SnapshotTable, worker_count: int
+    ) -> None:
         """Keep a table that an earlier leader has stored."""
         for shard_index in np.flatnonzero(table.shard_values[:, 2]).tolist():
             table.check_exact_size(shard_index)

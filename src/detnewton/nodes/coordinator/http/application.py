@@ -12,8 +12,9 @@ from detnewton.api.openapi import build_openapi_document
 from detnewton.api.routes import ROUTES, Access, Route
 from detnewton.control.errors import ApiError
 from detnewton.errors import InputError
-from detnewton.nodes.coordinator.http import coefficients, models, monitoring, replicas, retrains
+from detnewton.nodes.coordinator.http import bootstrap, coefficients, models, monitoring, replicas, retrains
 from detnewton.nodes.coordinator.http.call import Call, create_error_response, create_json_response, decode_call
+from detnewton.nodes.coordinator.http.connections import CONNECTION_LIMITER
 from detnewton.nodes.coordinator.http.forwarding import WriteHandler, run_on_leader
 from detnewton.nodes.coordinator.leadership.term import UNAVAILABLE_ERRORS
 from detnewton.nodes.coordinator.replica import HEALTH_PATH, LIVE_STATE_PATH, REACHABILITY_PATH, Replica
@@ -54,6 +55,8 @@ _READ_HANDLERS: Iterable[ReadHandler] = (
     monitoring.get_readiness,
     monitoring.get_metrics,
     get_openapi_document,
+    bootstrap.inspect_replicas,
+    bootstrap.create_history,
 )
 _WRITE_HANDLERS: Iterable[WriteHandler] = (
     models.revert_model,
@@ -120,6 +123,8 @@ def _authorize_request(request: web.Request, credentials: ReplicaCredentials, al
         raise ApiError(ErrorCode.UNAUTHENTICATED, "the bearer token is missing or invalid")
     if role not in allowed_roles:
         raise ApiError(ErrorCode.FORBIDDEN, f"this request needs the {allowed_roles[0]} token, not the {role} token")
+    if role is not Role.READER:
+        request.app[CONNECTION_LIMITER].protect_connection(request)
 
 
 def _create_middleware(replica: Replica, credentials: ReplicaCredentials) -> Middleware:

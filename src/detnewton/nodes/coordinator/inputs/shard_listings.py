@@ -8,9 +8,9 @@ from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from detnewton.concurrency.tasks import wait_for_event
-from detnewton.formats.catalog import Catalog
 from detnewton.formats.settings import TimingSettings
 from detnewton.formats.shard_listings import ShardListing, ShardSeal, has_new_files, select_stable_listings
+from detnewton.formats.snapshot_manifest import SnapshotManifest
 from detnewton.training.retrain.messages import ListingReport, ListingRequest, WorkerIdentity
 
 _FIRST_TIMEOUT_SECONDS = 2.5
@@ -57,7 +57,7 @@ class ShardLister:
 
     async def list_shards(
         self,
-        catalogs: Sequence[Catalog],
+        catalogs: Sequence[SnapshotManifest],
         suspended_sites: Collection[str],
         seal: ShardSeal | None,
         unsealed_names: Collection[str] = (),

@@ -79,7 +79,7 @@ async def _wait_for_new_shard_files(term: LeaderTerm, key: tuple[str, int]) -> b
     while (retrain := _index_retrains(term).get(key)) and (seal := term.state.shard_seals.get(retrain.id)):
         if (listing := term.lister.find_seal(retrain)) is None:
             return False
-        catalogs, sites = [item.catalog for item in listing.snapshots], term.state.suspended_sites
+        catalogs, sites = listing.snapshots, term.state.suspended_sites
         start_time = time.monotonic()
         fresh = await term.shard_lister.list_shards(catalogs, sites, seal)
         if any(has_new_files(seal.listings.get(item.digest, {}), fresh[item.snapshot]) for item in catalogs):

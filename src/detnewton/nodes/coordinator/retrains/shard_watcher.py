@@ -11,8 +11,8 @@ from detnewton.concurrency.tasks import wait_for_event
 from detnewton.control.commands import RecordContent
 from detnewton.control.shard_seals import build_content_command, build_seal, is_seal_current
 from detnewton.control.state import Retrain
-from detnewton.formats.catalog import Catalog
 from detnewton.formats.shard_listings import ShardListings, ShardSeal
+from detnewton.formats.snapshot_manifest import SnapshotManifest
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 
 _POLL_SECONDS = 0.25
@@ -34,7 +34,7 @@ class ShardWatcher:
         self.state = SealState.LISTING
         self._term = term
         self._retrain = retrain
-        self._catalogs: Sequence[Catalog] = ()
+        self._catalogs: Sequence[SnapshotManifest] = ()
         self._seal: ShardSeal | None = None
         """None if no shard of the window needs a worker's listing."""
         self._command: RecordContent | None = None
@@ -49,7 +49,7 @@ class ShardWatcher:
         """Whether the machine has the files that were listed after every request and all evidence so far."""
         return self.state is SealState.SEALED and not (self._is_reseal_due.is_set() or self._has_new_request())
 
-    async def wait_for_listings(self, catalogs: Sequence[Catalog]) -> Mapping[str, ShardListings]:
+    async def wait_for_listings(self, catalogs: Sequence[SnapshotManifest]) -> Mapping[str, ShardListings]:
         """Return `RetrainStart.shard_listings`. An attempt that has been sealed before lists nothing."""
         if any(catalog.worker_shards for catalog in catalogs):
             self._catalogs, stored = catalogs, self._term.state.shard_seals.get(self._retrain.id)
