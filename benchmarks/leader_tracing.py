@@ -33,7 +33,7 @@ TRACED_FUNCTIONS = {
     },
     "nodes.coordinator.retrains.file_watcher": {"FileWatcher.wait_for_window": 0, "FileWatcher._reseal_window": 0},
     "nodes.coordinator.retrains.driver": {
-        "MachineDriver.check_listings": 0,
+        "ShardLister.list_shards": 0,
         "MachineDriver.refresh_progress": 0,
         "MachineDriver._step": 0.05,
     },
@@ -56,7 +56,7 @@ TRACED_FUNCTIONS = {
         "RetrainMachine.build_commit": 0,
     },
     "training.retrain.commit": {"CommitDraft.encode_record": 0},
-    "training.retrain.copies": {"CopyCheck.update_verifications": 0.02},
+    "training.retrain.copies": {"CopyCheck.update_holdings": 0.02},
     "training.scheduler.planning": {"Planner.prepare_tables": 0.005},
 }
 """By module and function: the shortest call that is recorded, in seconds."""

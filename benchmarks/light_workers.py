@@ -19,7 +19,6 @@ from msgspec.structs import replace
 from detnewton.datasets.synthetic.rows import generate_shard
 from detnewton.datasets.synthetic.spec import SyntheticSpec
 from detnewton.formats.codec import decode_value
-from detnewton.formats.fingerprints import PAGED_PREFIX, format_fingerprint
 from detnewton.formats.splits import FileEntry, SplitSummary
 from detnewton.nodes.transport.dialer import Dialer
 from detnewton.nodes.transport.runtime import defer_full_collections, run_until_signal
@@ -31,14 +30,13 @@ from detnewton.optimizer.task import RoundTask, Term
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
 from detnewton.security.credentials import load_worker_credentials
 from detnewton.security.http import create_session
-from detnewton.training.scheduler.messages import FileInventory, Inventory, ShardFingerprints, SnapshotFingerprints
+from detnewton.training.scheduler.messages import FileInventory, Inventory
 
 SHARED_ROW_COUNT = 12_000
 CLICK_RATE = 0.2
 ROW_BYTES = 1600
-FINGERPRINT_SECONDS = 0.003
 LISTING_SECONDS = 2e-5
-"""Both are for one file."""
+"""For one file."""
 CONNECT_INTERVAL_SECONDS = 0.005
 """Between the connections of one process's workers."""
 
@@ -81,17 +79,9 @@ class Workload:
             for start in range(0, self.file_count, count)
             for copy in range(2)
         ]
-        return FileInventory(
+        return FileInventory.pack_files(
             [self.build_entry(i) for i in sorted(indices) if i < self.file_count], True, str(worker_index)
         )
-
-
-def fingerprint_holding(file_inventory):
-    shards = {}
-    for file in file_inventory.files or ():
-        fingerprint = PAGED_PREFIX + format_fingerprint(file.byte_count, "0" * 16)
-        shards.setdefault(file.shard, ShardFingerprints({})).files[file.path] = fingerprint
-    return SnapshotFingerprints(file_inventory.digest, file_inventory.digest, shards)
 
 
 class SharedRows:
@@ -199,7 +189,6 @@ class LightWorker:
         self._name = name
         self._feature_names = workload.feature_names
         self._file_inventory = workload.build_holding(index)
-        self._fingerprints = fingerprint_holding(self._file_inventory)
         self._engine = TimedEngine(name, workload, rows, self._finish_part)
         self._memory = SessionMemory(itertools.count())
         self._session = self._timer = None
@@ -221,10 +210,6 @@ class LightWorker:
                 thread_count=2,
             )
             asyncio.get_running_loop().call_soon(self._session.set_inventory, inventory)
-            names = set(assignment.snapshots).difference(assignment.expected_fingerprint_snapshots)
-            reports = dict.fromkeys(names if self._file_inventory.files else (), self._fingerprints)
-            seconds = FINGERPRINT_SECONDS * len(self._file_inventory.files or ())
-            asyncio.get_running_loop().call_later(seconds, self._session.add_fingerprints, reports)
 
     def handle_allocation(self, allocation):
         self._apply_event(Session.handle_allocation, allocation)

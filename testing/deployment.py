@@ -39,20 +39,13 @@ def bootstrap_deployment(config_path):
         command.create_history(command.inspect_replicas())
 
 
-def trust_unverified_copies(config_path):
-    key = "trust_unverified_copies"
-    config_path.write_text(config_path.read_text().replace(f"{key} = false", f"{key} = true"))
-
-
 @contextlib.contextmanager
-def run_deployment(directory, init_options, worker_options, trusts_copies=False):
+def run_deployment(directory, init_options, worker_options):
     """Run one replica, and a worker for each list of options in `worker_options`. Yield an operator's client."""
     config = ["--config", directory / "deployment.toml"]
     with contextlib.ExitStack() as stack:
         address = f"{HOST}:{stack.enter_context(PortReservations()).reserve_free_port()}"
         run_successfully("init", directory, "--replica", address, *init_options)
-        if trusts_copies:
-            trust_unverified_copies(config[1])
         stack.enter_context(run_node("coordinator", *config, "--name", "replica-0"))
         for options in worker_options:
             stack.enter_context(run_node("worker", *config, *options))

@@ -10,15 +10,24 @@ from detnewton.control.errors import LowerCoverageError
 from detnewton.control.state import Interruption
 from detnewton.formats.content_digests import compute_content_digest, has_changed_shard
 from detnewton.formats.reports import Outcome, RetrainState
+from detnewton.formats.splits import FileEntry
 from testing.known_issues import check_expectation, expect_known_issue
 from tests.control.world import World
 
-NEWEST, OLDER = {"a": [("a/0", "1")], "b": [("b/0", "2")]}, {"a": [("a/0", "3")], "b": [("b/0", "4")]}
+
+def build_files(path, version):
+    return [FileEntry(0, path[0], path, 1, False, version)]
+
+
+NEWEST, OLDER = (
+    {"a": build_files("a/0", "1"), "b": build_files("b/0", "2")},
+    {"a": build_files("a/0", "3"), "b": build_files("b/0", "4")},
+)
 
 
 @pytest.mark.parametrize(
     ("snapshots", "is_correction"),
-    [([NEWEST], False), ([NEWEST | {"b": []}, OLDER], False), ([{"a": [("a/0", "5")], "b": []}], True)],
+    [([NEWEST], False), ([NEWEST | {"b": []}, OLDER], False), ([{"a": build_files("a/0", "5"), "b": []}], True)],
     ids=["shorter_window", "absent_shard", "corrected_shard"],
 )
 def test_other_content_is_a_correction_only_if_a_file_has_changed(snapshots, is_correction):
@@ -27,9 +36,15 @@ def test_other_content_is_a_correction_only_if_a_file_has_changed(snapshots, is_
     assert has_changed_shard(first, second) == is_correction
 
 
+def test_digest_of_release_0_5_1_shows_no_correction():
+    assert not has_changed_shard(f"{'0' * 32},000000,111111", compute_content_digest([NEWEST]))
+
+
 @expect_known_issue("a shard's digest covers only the newest snapshot")
 def test_changed_file_of_an_older_snapshot_is_a_correction():
-    first, second = (compute_content_digest([NEWEST, older]) for older in (OLDER, OLDER | {"a": [("a/0", "5")]}))
+    first, second = (
+        compute_content_digest([NEWEST, older]) for older in (OLDER, OLDER | {"a": build_files("a/0", "5")})
+    )
     assert first != second
     check_expectation(has_changed_shard(first, second), (first, second))
 
@@ -45,8 +60,8 @@ def test_correction_is_relative_to_the_model_in_service_and_not_to_a_rejected_on
         return retrain_id
 
     assert start_attempt(NEWEST) and world.finish()
-    assert start_attempt(NEWEST | {"a": [("a/0", "5")]}) and world.finish(RetrainState.REJECTED)
-    retrain_id = start_attempt({"a": [("a/0", fingerprint)], "b": []})
+    assert start_attempt(NEWEST | {"a": build_files("a/0", "5")}) and world.finish(RetrainState.REJECTED)
+    retrain_id = start_attempt({"a": build_files("a/0", fingerprint), "b": []})
     with nullcontext() if is_correction else pytest.raises(LowerCoverageError):
         outcome = decide_outcome(world.state, retrain_id, Outcome(state=RetrainState.PUBLISHED, reason=""), 0.95)
         assert outcome.state is RetrainState.PUBLISHED
@@ -73,7 +88,7 @@ def test_earlier_request_runs_if_a_repetition_fails_on_corrected_files():
     assert world.finish()
     earlier_id = world.submit("hour-1", exclude=("dropped",))
     assert world.submit("hour-1") == retrain_id
-    content = compute_content_digest([NEWEST | {"a": [("a/0", "5")]}])
+    content = compute_content_digest([NEWEST | {"a": build_files("a/0", "5")}])
     world.apply(RecordContent(retrain_id, world.get_attempt(retrain_id).number, content, world.state.revision))
     while running := world.state.list_running():
         assert world.finish(RetrainState.FAILED if running[0].id == retrain_id else RetrainState.PUBLISHED)

@@ -38,9 +38,8 @@ class Exchange:
         self.machine = RetrainMachine(start, TimingSettings(), Planner(), len(workers), 0.0)
         self.now, self.tasks, self.request, self._part_numbers = 0.0, {}, None, itertools.count()
         for worker in workers:
-            file_inventory = FileInventory(
-                [file for file in FILES if file.shard == worker.shard] or None, True, worker.name, True
-            )
+            files = [file for file in FILES if file.shard == worker.shard]
+            file_inventory = FileInventory.pack_files(files, True, worker.name, True) if files else FileInventory()
             self.machine.members.connect_worker(worker, 0.0)
             inventory = Inventory(
                 retrain_id="id", assignment_number=1, worker=worker.name, file_inventories=[file_inventory]

@@ -51,7 +51,11 @@ def build_allocation(worker, split_indices, number=1, epoch=1):
 
 def build_inventory(worker, files=None, **fields):
     return Inventory(
-        retrain_id="retrain", assignment_number=0, worker=worker, file_inventories=[FileInventory(files)], **fields
+        retrain_id="retrain",
+        assignment_number=0,
+        worker=worker,
+        file_inventories=[FileInventory() if files is None else FileInventory.pack_files(files, False, "digest")],
+        **fields,
     )
 
 

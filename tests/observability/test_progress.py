@@ -5,7 +5,8 @@ import pytest
 from detnewton.formats.reports import MoveCause, WorkerState
 from detnewton.formats.settings import TimingSettings
 from detnewton.training.retrain.progress import ProgressReporter
-from detnewton.training.scheduler.messages import FileInventory, Inventory, SplitFailure
+from detnewton.training.scheduler.holding import Holding
+from detnewton.training.scheduler.messages import Inventory, SplitFailure
 from detnewton.training.scheduler.workers import Worker
 from tests.training.faults import DeadWorkers, LoadFailures, UnreachableWorkers
 from tests.training.simulated_worker import FULL_SHARE_BYTES
@@ -57,7 +58,7 @@ def test_worker_whose_splits_are_excluded_is_still_failed_when_the_last_round_ha
 )
 def test_input_error_in_listed_files_is_no_worker_failure(files, is_input_error, is_failed):
     worker = Worker("worker-0", "default", None)
-    worker.is_connected, worker.file_inventories = True, [FileInventory(files)]
+    worker.is_connected, worker.holdings = True, [Holding(None, files)]
     worker.inventory = Inventory(
         retrain_id="id",
         assignment_number=1,

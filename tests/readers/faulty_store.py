@@ -13,11 +13,9 @@ from msgspec.structs import replace
 from scipy.special import expit
 
 from detnewton.cache.pipeline import ColumnKey, ScanAbortedError, SplitPipeline, SplitSource
-from detnewton.datasets.fingerprint import compute_sampled_fingerprint, hash_file
+from detnewton.datasets.fingerprint import hash_file
 from detnewton.datasets.fingerprint_cache import FingerprintCache
-from detnewton.datasets.listing import DataLocation
 from detnewton.errors import InputError
-from detnewton.formats.fingerprints import SAMPLED_PREFIX
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.nodes.worker.verification import SplitVerification
@@ -61,9 +59,6 @@ class FaultyStore(FileStore):
             self.tables[path], self._contents[path] = table, sink.getvalue()
             self.files[path] = DataFile(self, path, sink.tell(), None, FileFormat.PARQUET, '"etag"')
             self.hashes[path] = hash_file(self.files[path])
-        self.sampled_fingerprints = {
-            path: compute_sampled_fingerprint(file, "label") for path, file in self.files.items()
-        }
         byte_ranges._read_footer.cache_clear()
 
     def add_fault(self, kind, name, count=1, file_index=0, row_group=0, quarter=1):
@@ -160,12 +155,11 @@ class Retrain:
                 fingerprints = {
                     "paged": f"{hashes.fingerprint} {hashes.block_list}",
                     "sequential": hashes.sequential_fingerprint,
-                    "sampled": SAMPLED_PREFIX + store.sampled_fingerprints[path],
                 }
                 entry = replace(entry, fingerprint=fingerprints[self._fingerprint_kind])
             source = SplitSource(Split(entry), (file,), "hour", self._age, False)
             if self._fingerprint_kind or is_preload:
-                arguments = self._worker.fingerprints, DataLocation("root"), "label", source, None if is_preload else 0
+                arguments = self._worker.fingerprints, source, None if is_preload else 0
                 source = source._replace(verification=SplitVerification(*arguments))
             sources.append(source)
         return sources

@@ -342,7 +342,7 @@ def test_remote_split_is_verified_without_a_second_download(bucket, name, part_c
     fingerprint = f"{hashes.fingerprint} {select_regions(hashes.block_list, split)}"
     split = msgspec.structs.replace(split, file=msgspec.structs.replace(split.file, fingerprint=fingerprint))
     source, cache = SplitSource(split, (remote,), SNAPSHOT, 0, False), FingerprintCache(count_bytes=byte_counts.append)
-    verification = SplitVerification(cache, DataLocation(bucket.root_uri), "label", source, copy_digest=0)
+    verification = SplitVerification(cache, source, copy_digest=0)
     source = source._replace(verification=verification).count_reads(byte_counts.append).start_reading()
 
     reader = SplitReader(source, DataSettings(features=tuple(features)), features)

@@ -10,7 +10,6 @@ import pytest
 
 from detnewton.cache.pipeline import ColumnKey, ScanAbortedError, SplitPipeline, SplitSource
 from detnewton.datasets.fingerprint_cache import FingerprintCache
-from detnewton.datasets.listing import DataLocation
 from detnewton.datasets.snapshots import find_files
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split
@@ -67,9 +66,7 @@ def test_removal_aborts_a_scan_only_after_it_has_taken_a_chunk(tmp_path):
     assert next(chunks)[0] == 2
     assert pipeline.is_cached(sources[1])
 
-    verification = SplitVerification(
-        FingerprintCache(), DataLocation(str(tmp_path)), "label", sources[0], copy_digest=1
-    )
+    verification = SplitVerification(FingerprintCache(), sources[0], copy_digest=1)
     pipeline.allocate_splits({0: sources[0]._replace(verification=verification), 2: sources[2]}, COLUMNS, ["hour"])
 
     with pytest.raises(ScanAbortedError):

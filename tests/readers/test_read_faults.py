@@ -187,7 +187,7 @@ def test_file_that_never_decodes_is_invalid(fingerprint_kind):
     assert retrain.fit_model() is None and isinstance(retrain.failures[-1], InputError)
 
 
-@pytest.mark.parametrize("fingerprint_kind", ["paged", "sequential", "sampled"])
+@pytest.mark.parametrize("fingerprint_kind", ["paged", "sequential"])
 @pytest.mark.parametrize("is_corrupt", [False, True])
 def test_pilot_takes_the_chunks_of_an_unfinished_load_only_if_they_are_intact(fingerprint_kind, is_corrupt):
     """The split's first chunk fits in memory, and its second does not."""
@@ -207,37 +207,37 @@ def test_pilot_takes_the_chunks_of_an_unfinished_load_only_if_they_are_intact(fi
     assert bool(row_counts) != is_corrupt
 
 
-def test_corrupt_response_that_decodes_is_detected_with_a_sampled_fingerprint():
+def test_corrupt_response_that_decodes_is_detected_with_a_sequential_fingerprint():
     worker = Worker(FaultyStore())
-    assert Retrain(worker, "narrow", FEATURE_NAMES[:4], fingerprint_kind="sampled").fit_model() <= MAX_GAP
+    assert Retrain(worker, "narrow", FEATURE_NAMES[:4], fingerprint_kind="sequential").fit_model() <= MAX_GAP
     fault = worker.store.add_fault("corruption", "x1")
 
-    assert Retrain(worker, "wide", fingerprint_kind="sampled").fit_model() <= MAX_GAP and not fault.count
+    assert Retrain(worker, "wide", fingerprint_kind="sequential").fit_model() <= MAX_GAP and not fault.count
 
 
 @expect_known_issue("damage outside the samples keeps the fingerprint")
-def test_permanent_corruption_is_detected_with_a_sampled_fingerprint():
+def test_permanent_corruption_is_detected_with_a_sequential_fingerprint():
     worker = Worker(FaultyStore())
-    assert Retrain(worker, "narrow", FEATURE_NAMES[:4], fingerprint_kind="sampled").fit_model() <= MAX_GAP
+    assert Retrain(worker, "narrow", FEATURE_NAMES[:4], fingerprint_kind="sequential").fit_model() <= MAX_GAP
     worker.store.add_fault("corruption", "x1", math.inf)
 
-    gap = Retrain(worker, "wide", fingerprint_kind="sampled").fit_model()
+    gap = Retrain(worker, "wide", fingerprint_kind="sequential").fit_model()
 
     check_expectation(gap is None or gap <= MAX_GAP, gap)
 
 
-def test_corrupt_response_for_a_sampled_fingerprint_is_read_again():
+def test_corrupt_response_for_a_sequential_fingerprint_is_read_again():
     worker = Worker(FaultyStore())
     fault = worker.store.add_fault("corruption", "label")
 
-    assert Retrain(worker, "model", fingerprint_kind="sampled").fit_model() <= MAX_GAP and not fault.count
+    assert Retrain(worker, "model", fingerprint_kind="sequential").fit_model() <= MAX_GAP and not fault.count
 
 
 @pytest.mark.parametrize("name", ["x1", "footer"])
 def test_background_hash_is_not_that_of_a_corrupt_response(name):
     store, cache = FaultyStore(), FingerprintCache()
     ((path, file),) = store.files.items()
-    fault, requests = store.add_fault("corruption", name), [FingerprintRequest((file,))]
+    fault, requests = store.add_fault("corruption", name), [FingerprintRequest(file)]
 
     wait_until(lambda: cache.poll_results(requests)[0])
 
@@ -247,7 +247,7 @@ def test_background_hash_is_not_that_of_a_corrupt_response(name):
 def test_reported_hash_is_not_that_of_a_corrupt_preload():
     worker = Worker(FaultyStore())
     ((path, file),) = worker.store.files.items()
-    fault, requests = worker.store.add_fault("corruption", "x1"), [FingerprintRequest((file,))]
+    fault, requests = worker.store.add_fault("corruption", "x1"), [FingerprintRequest(file)]
     retrain = Retrain(worker, "model")
     (source,) = retrain.build_sources(is_preload=True)
     (hashed_file,) = source.start_reading().files

@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
-from detnewton.training.retrain.instructions import Allocate, Broadcast, ListingsChecked
+from detnewton.training.retrain.instructions import Allocate, Broadcast
 from detnewton.training.retrain.messages import Submission
 from detnewton.training.scheduler.messages import TaskRole, WorkerProgress
 
@@ -19,8 +19,8 @@ class _Recall:
 
 class InvariantChecker:
     def __init__(self, machine, has_changing_disks):
-        """Only with `has_changing_disks` may a closed round be discarded, or a primary cease to be a reader."""
-        self._members, self._has_changing_disks = machine.members, has_changing_disks
+        """Only with `has_changing_disks` may a primary cease to be a reader."""
+        self._members = machine.members
         self._round = None
         self._covered = None, 0
         self._allocations = {}
@@ -43,10 +43,7 @@ class InvariantChecker:
         tag, covered_count = supervisor.collector.request.tag, supervisor.collector.is_covered.sum()
         assert tag != self._covered[0] or covered_count >= self._covered[1], "a request's coverage has shrunk"
         self._covered = tag, covered_count
-        if instruction == ListingsChecked(is_current=False):
-            assert self._has_changing_disks, "a closed round was discarded although its files are unchanged"
-            self._round = None
-        elif isinstance(instruction, Broadcast):
+        if isinstance(instruction, Broadcast):
             previous, self._round = (
                 self._round,
                 (tag.round_number, supervisor.layout_id, supervisor.is_included.tobytes()),

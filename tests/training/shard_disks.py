@@ -12,12 +12,13 @@ from detnewton.control.documents import StateDecoder, encode_changes
 from detnewton.control.errors import LowerCoverageError
 from detnewton.control.order import parse_snapshot
 from detnewton.control.planning import Observations, apply_plan
-from detnewton.control.registrations import build_context, find_registrations
+from detnewton.control.shard_seals import build_content_command, build_seal
 from detnewton.control.state import ClusterState, FileSet, TrainingRequest
 from detnewton.control.transitions import apply_command
 from detnewton.formats.settings import TrainingSettings
+from detnewton.formats.shard_listings import has_new_files
 from detnewton.formats.splits import FileEntry, SplitSize
-from detnewton.training.retrain.instructions import CloseRound, SaveRegistrations
+from detnewton.training.retrain.instructions import CloseRound
 from tests.control.world import CONFIG, ROUND
 from tests.training.simulated_worker import compute_fingerprint
 from tests.training.simulation import Faults, Rows, Simulation, build_dataset, compute_model_gap
@@ -77,7 +78,10 @@ class Writer(Faults):
 
 
 class DiskCluster(Simulation):
-    """It passes the machine's results to the control state, as `RetrainRunner` does, and checks each publication."""
+    """It passes the machine's results to the control state, as `RetrainRunner` does, and checks each publication.
+
+    If the designated workers have new files at a publication, the look after it starts a follow-up.
+    """
 
     has_changing_disks = True
 
@@ -85,7 +89,7 @@ class DiskCluster(Simulation):
         super().__init__(should_verify=False)
         self._settings = settings | {"gate": False}
         self.writer, self.state, self.request = writer, ClusterState(cluster_id="cluster"), None
-        self.publication_count = 0
+        self.publication_count = self.follow_up_count = 0
 
     @property
     def retrain(self):
@@ -106,12 +110,17 @@ class DiskCluster(Simulation):
 
     def run_attempt(self, timeout=200):
         """Run the current attempt, if there is one, until it ends or for `timeout` virtual seconds."""
-        if not self.retrain.is_finished:
+        while not self.retrain.is_finished:
             self._round_count, self._listing_time = 0, LISTING_SECONDS
             self._attempt = self.retrain.id, self.retrain.attempt.number
             sizes = dict.fromkeys(SHARDS, SplitSize(MAX_SHARD_ROW_COUNT, MAX_SHARD_ROW_COUNT))
             options = {"sizes": sizes, "is_upper_bound": True, "is_listed": False, "timeout": timeout} | self._settings
             self.run_retrain(self.writer.final_files, faults=self.writer, standby_shards=STANDBY_SHARDS, **options)
+            self.writer.round_events.clear()
+            if self.retrain.attempt.state != "published" or not self._has_new_files():
+                break
+            self.follow_up_count += 1
+            self.execute_command(commands.StartFollowUp(self.retrain.id))
         self.writer.round_events.clear()
 
     def list_disks(self):
@@ -132,9 +141,20 @@ class DiskCluster(Simulation):
     def _is_finished(self):
         return self.retrain.is_finished
 
-    def _load_registrations(self):
-        snapshots, self._listed_revision = [self.request.snapshot], self.retrain.request_revision
-        return find_registrations(self.state, snapshots), build_context(self.retrain, False)
+    def _has_new_files(self):
+        [catalog] = self._catalogs
+        return has_new_files(self._seal.listings[catalog.digest], self._list_shards()[catalog.snapshot])
+
+    def _seal_shards(self, is_first=False):
+        stored = self.state.shard_seals.get(self.retrain.id)
+        self._save_seal(build_seal(self.retrain, self._catalogs, stored, self._list_shards()))
+
+    def _save_seal(self, seal):
+        self._seal = seal
+        self.execute_command(build_content_command(self.retrain.id, self._catalogs, seal))
+
+    def _build_catalog(self, age, sizes, is_upper_bound):
+        return replace(super()._build_catalog(age, sizes, is_upper_bound), digest=self.request.snapshot.name)
 
     def _process_due_events(self):
         self.writer.run_timed_events(self.now)
@@ -144,14 +164,12 @@ class DiskCluster(Simulation):
         super()._process_due_events()
 
     def _execute_instruction(self, instruction):
-        if isinstance(instruction, SaveRegistrations):
-            self.execute_command(commands.RegisterShards(instruction.registrations, [self.request.snapshot]))
         if isinstance(instruction, CloseRound):
-            content = instruction.content_digest, self._listed_revision if instruction.is_content_confirmed else 0
-            self.execute_command(commands.RecordContent(*self._attempt, *content))
             self._round_count += 1
             for action in () if self.retrain.is_finished else self.writer.round_events.pop(self._round_count, ()):
                 action()
+            if self.retrain.request_revision > self._seal.request_revision and self.reseal_shards():
+                return
         if not self.retrain.is_finished:
             super()._execute_instruction(instruction)
 
@@ -166,7 +184,8 @@ class DiskCluster(Simulation):
                 self.execute_command(commands.AbandonAttempt(*self._attempt, str(error)))
                 return
             self.publication_count += 1
-            self.check_model(model)
+            if not self._has_new_files():
+                self.check_model(model)
         total_row_count = sum(len(rows.labels) for rows in self.writer.final_files.values())
         assert model.row_count >= 0.9 * total_row_count or outcome is None, "a model has under 90% of the final rows"
         super()._save_commit()

@@ -22,14 +22,12 @@ from detnewton.training.retrain.messages import (
     Assignment,
     Columns,
     Rejection,
-    RejectionReason,
     WorkerIdentity,
 )
 from detnewton.training.scheduler.messages import (
     Allocation,
     FileInventory,
     Inventory,
-    ShardFingerprints,
     SnapshotFingerprints,
     SplitFailure,
     TaskRole,
@@ -119,8 +117,6 @@ class SimulatedWorker:
             self.session.handle_acknowledgement(message)
         elif isinstance(message, Rejection):
             self.session.handle_rejection(message)
-            if message.reason is RejectionReason.OUTDATED_LISTING:
-                self.list_disk()
         else:
             self.session.handle_request(*message, self._cluster.now)
         self._wake_at(self._cluster.now + 0.001)
@@ -183,13 +179,19 @@ class SimulatedWorker:
 
     def list_disk(self):
         cluster, file_inventories, assignment = self._cluster, [], self.session.assignment
+        reports = {}
         for age, digests in enumerate(assignment.change_digests):
             files, is_shared = cluster.list_files(self.spec, age)
             is_marked = cluster.faults.finds_marker(self.spec.name)
             digest = str(hash(encode_value((files, is_marked))))
             file_inventories.append(
-                FileInventory() if is_shared and digests else FileInventory(files, is_marked, digest, False)
+                FileInventory() if is_shared and digests else FileInventory.pack_files(files, is_marked, digest)
             )
+            if file_inventories[-1].file_count:
+                hashes = {
+                    file.path: compute_fingerprint(file, cluster.get_rows(self.spec, age, file)) for file in files
+                }
+                reports[assignment.snapshots[age]] = SnapshotFingerprints(digest, hashes)
             if age == 0:
                 names = cluster.get_rows(self.spec, 0, files[0]).get_feature_names() if files else None
         inventory = Inventory(
@@ -197,7 +199,6 @@ class SimulatedWorker:
             assignment_number=assignment.number,
             worker=self.spec.name,
             file_inventories=file_inventories,
-            listing_request=self.session.listing_request,
             cached_keys=self._cached_keys,
             feature_names=names if assignment.needs_feature_names else None,
             row_group_byte_count=cluster.row_group_byte_count,
@@ -206,20 +207,7 @@ class SimulatedWorker:
             memory_limit=round(min(self.spec.memory_limit, 2**62)),
         )
         self.session.set_inventory(inventory)
-        self.session.add_fingerprints(
-            {
-                assignment.snapshots[age]: self._fingerprint_holding(age, h)
-                for age, h in enumerate(file_inventories)
-                if h.files
-            }
-        )
-
-    def _fingerprint_holding(self, age, file_inventory):
-        shards = {}
-        for file in file_inventory.files:
-            fingerprint = compute_fingerprint(file, self._cluster.get_rows(self.spec, age, file))
-            shards.setdefault(file.shard, ShardFingerprints({})).files[file.path] = fingerprint
-        return SnapshotFingerprints(file_inventory.digest, str(hash(encode_value(shards))), shards)
+        self.session.add_fingerprints(reports)
 
     def _send_message(self, message, is_repeat):
         self._cluster.send_to_leader(self, message, is_repeat)

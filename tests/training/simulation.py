@@ -4,34 +4,37 @@ import heapq
 import itertools
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
 
+from detnewton.control.shard_seals import add_hashes, build_seal, has_same_files
+from detnewton.control.state import Origin
 from detnewton.datasets.synthetic.rows import generate_shard
 from detnewton.errors import InputError
 from detnewton.formats.codec import decode_value, encode_value
-from detnewton.formats.registrations import RegistrationContext
 from detnewton.formats.reports import Outcome, RetrainState, RoundKind
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings, compute_decay
 from detnewton.formats.snapshot_manifest import SnapshotManifest, Window
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
+from detnewton.nodes.coordinator.inputs.shard_listings import collect_listings
 from detnewton.training.retrain.instructions import (
     Allocate,
     Broadcast,
     CloseRound,
     Fingerprint,
     Finish,
-    ListingsChecked,
     Measure,
     Reply,
-    SaveRegistrations,
+    Reseal,
+    SaveHashes,
 )
 from detnewton.training.retrain.machine import RetrainMachine, RetrainStart
-from detnewton.training.retrain.messages import Rejection, Submission, WorkerMessage
+from detnewton.training.retrain.messages import ListingReport, Rejection, Submission, WorkerIdentity, WorkerMessage
 from detnewton.training.retrain.replay import verify_record
+from detnewton.training.scheduler.holders import RootHash
 from detnewton.training.scheduler.planning import Planner
-from detnewton.training.scheduler.shard_verification import RootHash
 from detnewton.validation.baseline import Baseline
 from detnewton.validation.review import ReviewContext
 from testing.reference import Dataset, compute_gap
@@ -207,12 +210,11 @@ class Simulation:
         self._part_numbers = itertools.count(0, 10**6)
         self.timing = timing or TimingSettings()
         self.blobs = {}
-        self.registrations = {}
         self.published = None
         """The commit that holds the published model and its checkpoint."""
         self.version = 0
         self.now = 0.0
-        self._epoch = self._request_count = 0
+        self._epoch = 0
         self._should_verify = should_verify
         self._processes = {}
         self._snapshot_names = {}
@@ -230,7 +232,7 @@ class Simulation:
         is_upper_bound=False,
         initial_model=None,
         timeout=3600,
-        trusts_copies=None,
+        has_hashes=None,
         **settings,
     ):
         """Return when the retrain and its renewal have ended, or with no outcome after `timeout` virtual seconds.
@@ -238,16 +240,16 @@ class Simulation:
         `files` maps paths to `Rows`, and a path's first component is its shard. `older` holds the same for each older
         snapshot of a window. Without `workers`, each shard has one of its own. `sizes` maps the newest snapshot's
         shards to their declared `SplitSize`. Without `is_listed`, the leader knows only the shards' names.
-        `trusts_copies` is `snapshots.trust_unverified_copies`, which by default is set for a pool without `is_listed`.
+        With `has_hashes`, which by default is set for a pool without `is_listed`, a manifest names its files.
         """
         self.faults, self._initial_model, self._is_listed = faults or Faults(), initial_model, is_listed
-        self._window, self._request_count = [files, *older], self._request_count + 1
+        self._window = [files, *older]
         self._snapshots = [self._name_snapshot(item) for item in self._window]
         shard_sites = {get_shard_name(path): rows.site for path, rows in files.items()}
         shard_workers = [(name, name) for name in shard_sites] + [(f"{name}-standby", name) for name in standby_shards]
         self._specs = workers or [WorkerSpec(name, shard_sites[shard], shard) for name, shard in shard_workers]
         has_unlisted_pool = not is_listed and any(spec.shard is None for spec in self._specs)
-        self._trusts_copies = has_unlisted_pool if trusts_copies is None else trusts_copies
+        self._has_hashes = has_unlisted_pool if has_hashes is None else has_hashes
         self._processes = {spec: self._processes[spec] for spec in self._specs if spec in self._processes}
         self._site_files, self._loaded_splits = defaultdict(dict), {}
         self._catalogs = [
@@ -262,6 +264,7 @@ class Simulation:
         self._link_times, self._progress_time = defaultdict(float), 0.0
         for process in self._processes.values():
             process.reset_timers()
+        self._seal_shards(is_first=True)
         self._start_machine(is_new_leader=self._planner is None)
         while not self._is_finished() and self.now < timeout:
             self._process_due_events()
@@ -275,7 +278,7 @@ class Simulation:
             return list(site_files.values()), True
         paths = site_files if spec.paths is None else sorted(spec.paths & site_files.keys())
         entries = [
-            _build_entry(path, rows)
+            _build_entry(path, rows, has_version=spec.shard is not None and not self._is_listed)
             for path in paths
             if spec.shard in (None, site_files[path].shard)
             if (rows := self.get_rows(spec, age, site_files[path])) is not None
@@ -332,7 +335,10 @@ class Simulation:
             )
             for shard, entries in sorted(shard_files.items())
         ]
-        digest, digests = str(hash(encode_value(shards))), {"": "listed"} if self._is_listed else {}
+        digest, digests = (
+            str(hash(encode_value((self._snapshots[age], shards)))),
+            {"": "listed"} if self._is_listed else {},
+        )
         name = self._snapshots[age]
         return SnapshotManifest.from_shards(
             snapshot=name, shards=shards, digest=digest, site_digests=digests, change_digests=digests
@@ -340,8 +346,9 @@ class Simulation:
 
     def _list_fingerprints(self, age, entries):
         """Files with a modelled size are too large for the leader to hash, so a manifest has their fingerprints."""
-        pairs = [(file, self._window[age][file.path]) for file in entries] if self._is_listed else []
-        return {file.path: compute_fingerprint(file, rows) for file, rows in pairs if rows.byte_count} or None
+        pairs = [(file, self._window[age][file.path]) for file in entries]
+        hashed = [(file, rows) for file, rows in pairs if self._has_hashes or (self._is_listed and rows.byte_count)]
+        return {file.path: compute_fingerprint(file, rows) for file, rows in hashed} or None
 
     def _name_snapshot(self, files):
         """The same object is the same snapshot, whose splits the workers may have cached."""
@@ -358,14 +365,12 @@ class Simulation:
         source = resumed or self.published
         names = Counter(tuple(rows.get_feature_names()) for rows in self._window[0].values()).most_common(1)[0][0]
         baseline = Baseline.decode_blob(self.published.baseline) if self.published else Baseline()
-        registrations, context = self._load_registrations()
         start = RetrainStart(
             retrain_id=self._retrain_id,
             spec=self._spec,
             window=Window(catalogs=self._catalogs, feature_names=list(names) if self._is_listed else None),
             epoch=self._epoch,
-            registrations=registrations,
-            registration_context=context,
+            shard_listings=self._seal.listings,
             age_seconds=self.now,
             published_model=self.published and self.published.model,
             review_context=ReviewContext(baseline=baseline),
@@ -379,10 +384,36 @@ class Simulation:
         self._checker = InvariantChecker(self._machine, self.has_changing_disks)
         self._connections, self._allocations, self._request, self._poll_time = {}, {}, None, self.now
 
-    def _load_registrations(self):
-        return dict(self.registrations), RegistrationContext(
-            request_revision=self._request_count, is_operator_request=True, trusts_unverified_copies=self._trusts_copies
+    def _list_shards(self):
+        """Return what the reachable designated workers list at this moment."""
+        identities, reports, faults = [], {}, self.faults
+        for spec in self._specs if any(catalog.worker_shards for catalog in self._catalogs) else ():
+            identity, checks = (
+                WorkerIdentity(spec.name, spec.site, spec.shard),
+                (faults.is_alive, faults.is_connected, faults.is_reachable),
+            )
+            if identity.is_designated and all(check(spec.name, self.now) for check in checks):
+                identities.append(identity)
+                files = {name: self.list_files(spec, age)[0] for age, name in enumerate(self._snapshots)}
+                reports[spec.name] = ListingReport(spec.name, "id", files if faults.finds_marker(spec.name) else {})
+        return collect_listings(
+            {item.snapshot: set(item.worker_shards) for item in self._catalogs}, identities, reports
         )
+
+    def _seal_shards(self, is_first=False):
+        retrain = SimpleNamespace(attempt=SimpleNamespace(number=1, origin=Origin.REQUEST), request_revision=1)
+        self._save_seal(build_seal(retrain, self._catalogs, None if is_first else self._seal, self._list_shards()))
+
+    def _save_seal(self, seal):
+        self._seal = seal
+
+    def reseal_shards(self):
+        """Return whether other files have replaced the machine, as in `RetrainRunner`."""
+        previous = self._seal
+        self._seal_shards()
+        if is_replaced := not has_same_files(previous, self._seal):
+            self._start_machine(is_new_leader=False)
+        return is_replaced
 
     def _transmit(self, name, connection, deliver):
         if connection is not None and self._connections.get(name) is connection:
@@ -476,12 +507,12 @@ class Simulation:
                 window = dict(zip(self._snapshots, self._window, strict=True))
                 results = {(name, file): compute_fingerprint(file, window[name][file.path]) for name, file in files}
                 self._machine.set_file_fingerprints({key: RootHash(value) for key, value in results.items()})
-            case SaveRegistrations(registrations):
-                self.registrations.update((item.snapshot, item) for item in registrations)
+            case Reseal():
+                self.reseal_shards()
+            case SaveHashes(hashes):
+                self._save_seal(add_hashes(self._seal, hashes))
             case CloseRound():
                 self._build_commit()
-            case ListingsChecked(is_current=True):
-                self._save_commit()
             case Finish(outcome):
                 self._result.outcome = outcome
 
@@ -500,8 +531,7 @@ class Simulation:
             self._result.outcome = Outcome(state=RetrainState.FAILED, reason=str(error), is_input_error=True)
             self._machine = None
             return
-        if self._draft.record.outcome is None or not self._machine.check_listings():
-            self._save_commit()
+        self._save_commit()
 
     def _save_commit(self):
         commit, self.version = self._draft.encode_record(), self.version + 1
@@ -521,8 +551,9 @@ class Simulation:
                 self.published = commit
 
 
-def _build_entry(path, rows):
-    return FileEntry(0, get_shard_name(path), path, rows.byte_count or 4 * rows.features.size, True, site=rows.site)
+def _build_entry(path, rows, has_version=False):
+    version = str(hash(rows.labels.tobytes())) if has_version else ""
+    return FileEntry(0, get_shard_name(path), path, rows.byte_count or 4 * rows.features.size, True, version, rows.site)
 
 
 @dataclass

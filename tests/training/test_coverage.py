@@ -83,22 +83,17 @@ def test_a_window_is_not_published_without_its_newest_snapshot():
     assert "storage is unavailable" in result.progress.reason
 
 
-@pytest.mark.parametrize(
-    ("is_upper_bound", "has_marker_later"),
-    [(True, True), (False, True), (False, False)],
-    ids=["bound", "exact", "no-marker"],
-)
-def test_shards_that_are_still_being_written_are_awaited(is_upper_bound, has_marker_later):
+@pytest.mark.parametrize("is_upper_bound", [True, False], ids=["bound", "exact"])
+def test_shards_that_are_still_being_written_are_awaited(is_upper_bound):
     options = {"sizes": DIRECTORY_SIZES, "is_upper_bound": is_upper_bound, "is_listed": False}
-    options["trusts_copies"] = not is_upper_bound
-    result = Simulation().run_retrain(DIRECTORIES, faults=WritingInProgress(50, has_marker_later), **options)
+    result = Simulation().run_retrain(DIRECTORIES, faults=WritingInProgress(50, True), **options)
     assert_optimal(result, DIRECTORIES)
     assert (result.model.row_count, result.model.coverage) == (20 * ROW_COUNT, 1.0)
     assert result.delays and result.summaries[0].timings["gather"] + 50 * is_upper_bound > 50
 
 
 @pytest.mark.parametrize("has_marker_later", [True, False])
-def test_shards_with_exact_sizes_need_their_markers_by_default(has_marker_later):
+def test_shards_with_exact_sizes_need_their_markers(has_marker_later):
     options = {"sizes": DIRECTORY_SIZES, "is_listed": False, "timeout": 80}
     result = Simulation().run_retrain(DIRECTORIES, faults=WritingInProgress(50, has_marker_later), **options)
     if has_marker_later:
@@ -108,13 +103,13 @@ def test_shards_with_exact_sizes_need_their_markers_by_default(has_marker_later)
         assert not result.commits and "no _SUCCESS marker" in result.progress.reason
 
 
-def test_a_pools_copies_are_missing_data_by_default_if_the_manifest_has_no_hashes():
-    options = {"sizes": DIRECTORY_SIZES, "is_listed": False, "trusts_copies": False, "timeout": 10}
+def test_a_pools_copies_are_missing_data_if_the_manifest_has_no_hashes():
+    options = {"sizes": DIRECTORY_SIZES, "is_listed": False, "has_hashes": False, "timeout": 10}
     result = Simulation().run_retrain(DIRECTORIES, workers=create_pool(DIRECTORIES, reader_count=2), **options)
     assert not result.commits and "detnewton manifest --write" in result.progress.reason
 
 
-def test_a_pool_needs_no_listing_if_the_manifest_is_exact():
+def test_a_pool_needs_no_listing_if_the_manifest_has_hashes():
     workers = create_pool(DIRECTORIES, reader_count=2)
     result = Simulation().run_retrain(DIRECTORIES, workers=workers, sizes=DIRECTORY_SIZES, is_listed=False)
     assert_optimal(result, DIRECTORIES)

@@ -3,7 +3,6 @@
 `DiskCluster.check_model` compares every publication with an independent solver on the writer's rows.
 """
 
-import math
 import random
 from functools import partial
 
@@ -152,23 +151,6 @@ def test_correction_at_the_close_of_any_round_is_published(round_count):
     assert_complete(cluster)
 
 
-@pytest.mark.parametrize("delay_seconds", [1, 6, 9.9])
-def test_correction_while_the_final_listing_waits_for_a_dead_worker_is_published(delay_seconds):
-    class StalledCluster(DiskCluster):
-        def _build_commit(self):
-            super()._build_commit()
-            if self._draft.record.outcome and not writer.dead_workers:
-                writer.dead_workers.add(STANDBY_SHARDS[0])
-                self._listing_time = math.inf  # A worker lists less often if its listing is slow.
-                for action in (writer.create_files, writer.deliver_files):
-                    writer.timed_events.append((self.now + delay_seconds, partial(action, SHARDS[5])))
-
-    cluster = StalledCluster(writer := Writer(0))
-    start_hour(cluster, 1, {}, None)
-    cluster.run_attempt()
-    assert cluster.publication_count == 1 and writer.dead_workers and not writer.timed_events
-
-
 def test_request_during_a_retrain_withdraws_the_standbys_copies_of_a_dead_worker():
     cluster, shard = DiskCluster(writer := Writer(0)), STANDBY_SHARDS[0]
 
@@ -177,7 +159,6 @@ def test_request_during_a_retrain_withdraws_the_standbys_copies_of_a_dead_worker
         writer.create_files(shard)
         writer.deliver_files(shard, has_standby=False)
         cluster.submit_retrain()
-        cluster._machine.record_request(cluster.retrain.request_revision)
 
     start_hour(cluster, 1, {}, None)
     writer.round_events[1].append(request_correction)
@@ -205,17 +186,15 @@ def start_retrain_with_lost_files(shards):
     return cluster
 
 
-def list_lost_paths(cluster, shards):
-    registration = cluster.state.registrations[cluster.request.snapshot.name].value
-    return [(registration.shards | registration.unconfirmed_shards)[shard].lost_paths for shard in shards]
-
-
-def test_repeated_request_gives_up_no_lost_file():
+def test_only_a_repeated_request_gives_up_lost_files():
     cluster = start_retrain_with_lost_files(shards := SHARDS[5:9])
-    cluster.submit_retrain()
     cluster.run_attempt(timeout=60)
     assert not cluster.retrain.is_finished
-    assert list_lost_paths(cluster, shards) == [(f"{shard}/1",) for shard in shards]
+    for shard in shards:
+        del cluster.writer.final_files[f"{shard}/1"]
+    cluster.submit_retrain()
+    cluster.run_attempt()
+    assert_complete(cluster)
 
 
 @pytest.mark.parametrize("target", [{"model": "other"}, {"publish": False}], ids=["model", "candidate"])
@@ -237,7 +216,8 @@ def test_lost_files_stay_lost_for_the_retrains_before_the_request_that_gives_the
         cluster.execute_command(commands.StartFollowUp(cluster.retrain.id))
     cluster.run_attempt(timeout=60)
     assert cluster.retrain.attempt.shard_errors if lost_count == 1 else not cluster.retrain.is_finished
-    assert list_lost_paths(cluster, shards) == [(f"{shard}/1",) for shard in shards]
+    [listings] = cluster.state.shard_seals[cluster.retrain.id].listings.values()
+    assert all(len(listings[shard].files) == 2 for shard in shards)
 
 
 def test_late_shards_do_not_use_up_max_rounds():
@@ -261,7 +241,7 @@ def test_request_after_a_restore_lowers_the_coverage_only_if_a_shard_was_correct
         writer.deliver_files(shard)
     cluster.fire_schedule(1)
     cluster.run_attempt()
-    cluster.state = replace(cluster.state, registrations={})  # As after a restore, or an expiry.
+    cluster.state = replace(cluster.state, shard_seals={})  # As after a restore, or an expiry.
     writer.dead_workers.add(SHARDS[-1])
     if is_corrected:
         writer.create_files(SHARDS[0], indices=[0])

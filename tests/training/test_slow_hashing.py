@@ -7,7 +7,7 @@ import pytest
 
 from detnewton.formats.splits import SplitSize
 from detnewton.training.scheduler.messages import FingerprintReport
-from tests.training.limits import check_limit, expect_exceeded_limit
+from tests.training.limits import check_limit
 from tests.training.simulation import Simulation
 from tests.training.sized_files import assert_complete, create_files, create_workers
 
@@ -27,13 +27,11 @@ class SlowHashSimulation(Simulation):
             send_message()
 
 
-@pytest.mark.parametrize(
-    "has_hashes", [True, pytest.param(False, marks=expect_exceeded_limit("the plan waits for every worker's hashes"))]
-)
-def test_retrain_does_not_wait_for_the_hashes_of_a_dispensable_worker(has_hashes):
+@pytest.mark.parametrize("is_listed", [True, False])
+def test_retrain_does_not_wait_for_the_hashes_of_a_dispensable_worker(is_listed):
     sizes = {path: SplitSize(len(rows.labels), len(rows.labels)) for path, rows in FILES.items()}
     result = SlowHashSimulation(should_verify=False).run_retrain(
-        FILES, workers=WORKERS, is_listed=has_hashes, sizes=sizes
+        FILES, workers=WORKERS, is_listed=is_listed, sizes=sizes
     )
     assert_complete(result, FILES)
     check_limit(result.seconds, HASH_SECONDS / 2)

@@ -3,8 +3,8 @@
 import pytest
 
 from detnewton.training.retrain.availability import SplitStatus
-from detnewton.training.scheduler.messages import ShardFingerprints, WorkerProgress
-from tests.training.private_disks import CURRENT, FIRST, TIMING, PrivateDiskRetrain
+from detnewton.training.scheduler.messages import WorkerProgress
+from tests.training.private_disks import CURRENT, TIMING, PrivateDiskRetrain
 
 
 def send_report(retrain, name, **fields):
@@ -36,8 +36,8 @@ def measure_exclusion_time(retrain, simulate_step, max_seconds=400):
 )
 def test_designated_worker_is_not_silent_while_it_hashes(reading_seconds, reporting_seconds, expected_seconds):
     """The plan first waits for the fingerprints for the straggler timeout."""
-    retrain = PrivateDiskRetrain(is_upper_bound=True)
-    retrain.set_files("s", CURRENT, report=ShardFingerprints(FIRST))
+    retrain = PrivateDiskRetrain(file_fingerprints=CURRENT)
+    retrain.set_files("s", CURRENT, reported={}, has_schema=True)
 
     def report_reads():
         if retrain.now < reporting_seconds:
@@ -48,8 +48,8 @@ def test_designated_worker_is_not_silent_while_it_hashes(reading_seconds, report
 
 
 def test_hashing_worker_is_overdue_once_it_has_read_nothing_for_the_straggler_timeout():
-    retrain, statuses = PrivateDiskRetrain(is_upper_bound=True), {}
-    retrain.set_files("s", CURRENT, report=ShardFingerprints(FIRST))
+    retrain, statuses = PrivateDiskRetrain(file_fingerprints=CURRENT), {}
+    retrain.set_files("s", CURRENT, reported={}, has_schema=True)
 
     def report_reads():
         send_report(retrain, "s", read_byte_count=int(min(retrain.now, 130)))

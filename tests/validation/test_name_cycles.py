@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from detnewton.formats.content_digests import compute_content_digest
 from detnewton.formats.settings import RetrainSpec
 from detnewton.formats.snapshot_manifest import SnapshotManifest
+from detnewton.formats.splits import FileEntry
 from detnewton.validation.baseline import TrainedSnapshot
 from detnewton.validation.ledger import compute_content_key, compute_snapshot_key
 from detnewton.validation.review import start_review
@@ -31,7 +32,9 @@ class PrivateDiskTrainer(Trainer):
             snapshot_pattern="hour-%H",
             logical_time=MIDNIGHT + 3600 * window[0].number,
         )
-        contents = [{"site": [("part-0", str(hour.sites["site"]["x"].sum()))]} for hour in window]
+        contents = [
+            {"site": [FileEntry(0, "site", "part-0", 1, False, str(hour.sites["site"]["x"].sum()))]} for hour in window
+        ]
         keys = [compute_content_key(item, self.settings, files) for item, files in zip(catalogs, contents, strict=True)]
         review = start_review(catalogs, spec, ["x"], None, context, served_version=1 if self.model else None)
         return review.update_content(keys, compute_content_digest(contents[:1]))

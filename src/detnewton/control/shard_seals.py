@@ -2,6 +2,8 @@
 
 from collections.abc import Mapping, Sequence
 
+from msgspec.structs import replace
+
 from detnewton.control.commands import RecordContent
 from detnewton.control.draft import StateDraft
 from detnewton.control.state import Origin, Retrain
@@ -14,6 +16,7 @@ from detnewton.formats.shard_listings import (
     replace_listings,
 )
 from detnewton.formats.snapshot_manifest import SnapshotManifest
+from detnewton.formats.splits import FileEntry
 
 
 def is_seal_current(seal: ShardSeal, retrain: Retrain) -> bool:
@@ -41,6 +44,30 @@ def build_seal(
     return ShardSeal(
         attempt_number=retrain.attempt.number, request_revision=retrain.request_revision, listings=listings
     )
+
+
+def has_same_files(first: ShardSeal, second: ShardSeal) -> bool:
+    """Return whether a machine that has started with `first` may continue under `second`."""
+    return _list_sources(first) == _list_sources(second)
+
+
+def _list_sources(seal: ShardSeal) -> dict[tuple[str, str, str], list[FileEntry]]:
+    return {
+        (digest, shard, listing.worker): listing.files
+        for digest, listings in seal.listings.items()
+        for shard, listing in listings.items()
+        if not listing.is_outdated
+    }
+
+
+def add_hashes(seal: ShardSeal, hashes: Mapping[str, Mapping[str, dict[str, str]]]) -> ShardSeal:
+    """`hashes` are further `ShardListing.fingerprints`, by manifest digest and shard."""
+    listings = {digest: shards.copy() for digest, shards in seal.listings.items()}
+    for digest, shards in hashes.items():
+        for shard, fingerprints in shards.items():
+            listing = listings[digest][shard]
+            listings[digest][shard] = replace(listing, fingerprints=listing.fingerprints | fingerprints)
+    return replace(seal, listings=listings)
 
 
 def build_content_command(retrain_id: str, catalogs: Sequence[SnapshotManifest], seal: ShardSeal) -> RecordContent:

@@ -77,7 +77,7 @@ def merge_listings(sealed: ShardListings, fresh: ShardListings, has_exact_sizes:
     merged = dict(sealed) if has_exact_sizes else outdate_listings(sealed)
     for shard, listing in fresh.items():
         if (old := sealed.get(shard)) is not None:
-            merged[shard] = _add_lost_files(old, _keep_fingerprints(old, listing), has_exact_sizes)
+            merged[shard] = _add_lost_files(old, _keep_fingerprints(old, listing))
         elif listing.files:
             merged[shard] = listing
     return merged
@@ -99,13 +99,11 @@ def _keep_fingerprints(old: ShardListing, new: ShardListing) -> ShardListing:
     return replace(new, fingerprints={path: old.fingerprints[path] for path in paths})
 
 
-def _add_lost_files(old: ShardListing, new: ShardListing, has_exact_sizes: bool) -> ShardListing:
-    """A listing with a new path replaces the shard, as after a compaction. Any other may be of a disk in mid-refill."""
+def _add_lost_files(old: ShardListing, new: ShardListing) -> ShardListing:
+    """A new path or a larger file replaces the shard, as a compaction does. Without one, a refill may be under way."""
     old_byte_counts = {file.path: file.byte_count for file in old.files}
-    if any(file.path not in old_byte_counts for file in new.files):
+    if any(file.byte_count > old_byte_counts.get(file.path, -1) for file in new.files):
         return new
-    if has_exact_sizes and any(file.byte_count != old_byte_counts[file.path] for file in new.files):
-        return new  # The row count will show whether a file is absent.
     paths = {file.path for file in new.files}
     lost_files = [replace(file, version="", change_time_ns=0) for file in old.files if file.path not in paths]
     return replace(new, files=sorted([*new.files, *lost_files]))

@@ -110,7 +110,7 @@ class SnapshotManifest(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict
             stated = shard.file_fingerprints or {}
             listed_files = [replace(file, fingerprint=stated.get(file.path, "")) for file in shard.files or ()]
             entries += listed_files or [
-                FileEntry(0, shard.shard, path, get_byte_count(fingerprint), False, fingerprint=fingerprint)
+                FileEntry(0, shard.shard, path, get_byte_count(fingerprint), True, fingerprint=fingerprint)
                 for path, fingerprint in sorted(stated.items())
             ]
             unlisted_source = ShardSource.PRODUCER if stated else ShardSource.UNLISTED

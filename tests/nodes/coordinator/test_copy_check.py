@@ -4,7 +4,6 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.formats.fingerprints import combine_fingerprints, get_byte_count
-from detnewton.formats.registrations import RegistrationContext
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings
 from detnewton.formats.snapshot_manifest import SnapshotManifest, Window
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
@@ -12,19 +11,18 @@ from detnewton.training.retrain.availability import SplitStatus
 from detnewton.training.retrain.copies import MAX_ROOT_BYTE_COUNT
 from detnewton.training.retrain.instructions import Allocate, Fingerprint, Finish, Reply
 from detnewton.training.retrain.machine import RetrainMachine, RetrainStart
-from detnewton.training.retrain.messages import RejectionReason, WorkerIdentity
+from detnewton.training.retrain.messages import WorkerIdentity
+from detnewton.training.scheduler.holders import RootHash
 from detnewton.training.scheduler.messages import (
     FileInventory,
     FingerprintReport,
     Inventory,
-    ShardFingerprints,
     SnapshotFingerprints,
     SplitFailure,
     WorkerProgress,
     compute_split_key,
 )
 from detnewton.training.scheduler.planning import Planner
-from detnewton.training.scheduler.shard_verification import RootHash
 
 FILE = FileEntry(0, "part", "part.parquet", 100, False, "1", change_time_ns=1)
 COPY = replace(FILE, change_time_ns=2)
@@ -35,9 +33,7 @@ TIMING = TimingSettings()
 class Retrain:
     """A state machine for a snapshot of one file."""
 
-    def __init__(
-        self, root_file=FILE, manifest=None, planner=None, feature_names=("x",), block_list="", trusts_copies=False
-    ):
+    def __init__(self, root_file=FILE, manifest=None, planner=None, feature_names=("x",), block_list=""):
         shard = ShardExpectation(
             age=0,
             shard=FILE.shard,
@@ -57,7 +53,6 @@ class Retrain:
             spec=spec,
             window=window,
             epoch=1,
-            registration_context=RegistrationContext(trusts_unverified_copies=trusts_copies),
         )
         self.machine = RetrainMachine(start, TIMING, self.planner, 2, 0.0)
         self.members, self._digests = self.machine.members, {}
@@ -65,7 +60,7 @@ class Retrain:
     def add_worker(self, name, file=COPY, shard=None, is_marked=True, is_root_path=False, **fields):
         self._digests[name] = str((file, is_marked))
         file_inventory = (
-            FileInventory([file], is_marked, self._digests[name], is_root_path) if file else FileInventory()
+            FileInventory.pack_files([file], is_marked, self._digests[name], is_root_path) if file else FileInventory()
         )
         self.members.connect_worker(WorkerIdentity(name, "site", shard, has_designation=bool(shard)), self.now)
         number = self.machine.assignment.number
@@ -74,9 +69,8 @@ class Retrain:
         )
         self.members.handle_message(inventory, self.now)
 
-    def send_report(self, name, fingerprint="", is_full=True, **fields):
-        shards = {FILE.shard: ShardFingerprints({FILE.path: fingerprint} if fingerprint else {}, **fields)}
-        item = SnapshotFingerprints(self._digests[name], str(shards), shards if is_full else None)
+    def send_report(self, name, fingerprint="", **fields):
+        item = SnapshotFingerprints(self._digests[name], {FILE.path: fingerprint} if fingerprint else {}, **fields)
         self.members.handle_message(FingerprintReport(retrain_id="id", worker=name, snapshots={"hour": item}), self.now)
 
     def add_holders(self, **fingerprints):
@@ -154,50 +148,8 @@ def test_manifest_decides_without_a_read_by_the_leader(root_file, stale):
     assert retrain.list_readers() == ["b"] and not retrain.list_instructions(Fingerprint | Finish)
 
 
-def test_sampled_fingerprint_rejects_a_copy_but_verifies_none():
-    retrain = Retrain(manifest="sampled:100:samples")
-    for name, fingerprint, samples in (("a", STALE, "100:samples"), ("b", VALID, "100:samples"), ("c", VALID, "100:x")):
-        retrain.add_worker(name)
-        retrain.send_report(name, fingerprint, samples={FILE.path: samples})
-    assert not retrain.list_tasks()
-    retrain.set_root_fingerprint(VALID)
-    assert retrain.list_readers() == ["b"]
-
-
-@pytest.mark.parametrize("stale", [STALE, "paged:99:stale", "paged:101:stale"])
-def test_different_copies_that_match_a_manifest_without_hashes_are_missing_in_this_retrain_only(stale):
-    retrain = Retrain(None, trusts_copies=True)
-    retrain.add_holders(a=stale, b=VALID)
-    assert "workers 'a' and 'b' have different copies" in retrain.get_error() and not retrain.list_tasks()
-    retrain = Retrain(None, planner=retrain.planner, trusts_copies=True)
-    retrain.add_holders(b=VALID)
-    assert retrain.list_readers() == ["b"]
-
-
-def test_agreement_waits_for_every_connected_holder():
-    retrain = Retrain(None, trusts_copies=True)
-    retrain.add_holders(a=STALE)
-    retrain.add_worker("b")
-    retrain.advance_time(2 * TIMING.straggler_timeout_seconds)
-    assert not retrain.list_tasks()
-    retrain.members.disconnect_worker("b")
-    assert retrain.list_readers() == ["a"]
-
-
-def test_file_without_a_hash_has_no_reader_until_a_late_holder_has_reported():
-    retrain = Retrain(None, trusts_copies=True)
-    retrain.add_holders(a=VALID)
-    assert retrain.list_readers() == ["a"]
-    layout_id = retrain.members.supervisor.layout_id
-    retrain.add_worker("b")
-    assert retrain.list_readers() == []
-    retrain.send_report("b", VALID)
-    assert retrain.list_readers() == ["a", "b"] and retrain.members.supervisor.layout_id == layout_id
-    assert not retrain.members.copies.list_awaited_names(retrain.now)
-
-
 def test_copy_that_is_unreadable_or_still_being_written_does_not_invalidate_another():
-    retrain = Retrain(None, trusts_copies=True)
+    retrain = Retrain(None, VALID)
     retrain.add_holders(a=VALID)
     retrain.add_worker("b", replace(COPY, byte_count=50), is_marked=False)
     retrain.add_worker("c")
@@ -208,7 +160,7 @@ def test_copy_that_is_unreadable_or_still_being_written_does_not_invalidate_anot
 @pytest.mark.parametrize("is_stalled", [True, False])
 @pytest.mark.parametrize("source", ["worker", "unlisted worker", "leader"])
 def test_stalled_read_is_awaited_as_silent_and_a_failed_one_is_not(source, is_stalled):
-    retrain = Retrain(None if source == "unlisted worker" else FILE, VALID if source == "worker" else None)
+    retrain = Retrain(None if source == "unlisted worker" else FILE, None if source == "leader" else VALID)
     retrain.add_worker("a", shard=FILE.shard if source == "unlisted worker" else None)
     if source == "leader":
         retrain.send_report("a", VALID)
@@ -225,8 +177,8 @@ def test_stalled_read_is_awaited_as_silent_and_a_failed_one_is_not(source, is_st
     assert retrain.list_readers() == ["a"]
 
 
-def test_stalled_copy_does_not_delay_the_agreement_of_the_others():
-    retrain = Retrain(None, trusts_copies=True)
+def test_stalled_copy_does_not_delay_the_others():
+    retrain = Retrain(None, VALID)
     retrain.add_holders(a=VALID)
     retrain.add_worker("b")
     retrain.send_report("b", errors={FILE.path: "no result"}, stalled_paths=[FILE.path])
@@ -249,20 +201,18 @@ def test_only_the_configured_path_with_the_leaders_change_times_is_the_root(file
     retrain.add_worker("a", file, FILE.shard, is_root_path=is_root_path)
     assert retrain.list_tasks() == ({("a", 0)} if is_root else set())
     assert bool(retrain.list_instructions(Fingerprint)) != is_root
-    assert retrain.list_rejections() == [RejectionReason.UNVERIFIED_COPIES] * (file is COPY)
+    assert not retrain.list_rejections()
 
 
-def test_fingerprints_are_sent_and_computed_once_for_a_leader():
+def test_fingerprints_of_the_root_are_computed_once_for_a_leader():
     retrain = Retrain()
     retrain.add_worker("a")
-    retrain.send_report("a", VALID, is_full=False)
-    assert retrain.list_rejections() == [RejectionReason.NOT_ANNOUNCED]
     retrain.send_report("a", VALID)
     retrain.set_root_fingerprint(VALID)
     for root_file in (FILE, replace(FILE, change_time_ns=3)):
         retrain = Retrain(root_file, planner=retrain.planner)
         retrain.add_worker("a")
-        retrain.send_report("a", VALID, is_full=False)
+        retrain.send_report("a", VALID)
         assert not retrain.list_rejections() and bool(retrain.list_instructions(Fingerprint)) == (root_file != FILE)
         assert retrain.list_readers() == ["a"] * (root_file == FILE)
 

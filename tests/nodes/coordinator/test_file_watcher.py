@@ -30,7 +30,7 @@ class Leader:
 
     def __init__(self, root):
         config = replace(CONFIG, snapshots=SnapshotSettings(root=str(root)))
-        self.term = LeaderTerm(Mock(), AsyncMock(), ClusterState(), config, Mock(), Mock())
+        self.term = LeaderTerm(Mock(), AsyncMock(), ClusterState(), config, Mock(), Mock(), Mock())
         self.term.log.load_resume_state.return_value = ResumeState(
             published_model=None, checkpoint=None, previous_checkpoint=None, reference_blob=None
         )

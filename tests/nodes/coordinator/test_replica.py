@@ -103,7 +103,6 @@ async def test_queued_retrain_waits_only_briefly_for_a_renewal_that_stalls(start
     instructions = [CloseRound(has_new_rows=True)]
     monkeypatch.setattr(RetrainMachine, "poll", lambda *_: instructions.pop() if instructions else None)
     monkeypatch.setattr(RetrainMachine, "confirm_commit", lambda *_: None)
-    monkeypatch.setattr(RetrainMachine, "check_listings", lambda *_: False)
 
     def build_draft(machine, version):
         commit = build_commit(version, state=RetrainState.PUBLISHED, retrain_id=machine.assignment.retrain_id)

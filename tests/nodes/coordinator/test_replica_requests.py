@@ -21,7 +21,7 @@ RESTORE_REVISION = 1000
 
 def create_term():
     state = ClusterState(revision=RESTORE_REVISION, minimum_revision=RESTORE_REVISION)
-    return LeaderTerm(Mock(), Mock(), state, CONFIG, Mock(), Mock())
+    return LeaderTerm(Mock(), Mock(), state, CONFIG, Mock(), Mock(), Mock())
 
 
 async def send_request(revision, term=None):

@@ -91,6 +91,6 @@ async def test_runner_ends_if_its_report_of_changed_files_has_no_effect(deployme
         monkeypatch.setattr("detnewton.nodes.coordinator.retrains.runner.FileWatcher", lambda *_: files)
         monkeypatch.setattr(RetrainRunner, "_run_machine", lambda *_: asyncio.Event().wait())
         monkeypatch.setattr(term, "execute_plan", AsyncMock(side_effect=[None, AssertionError("the runner spins")]))
-        driver = SimpleNamespace(machine=None, take_registrations=list)
+        driver = SimpleNamespace(machine=None)
         await RetrainRunner(term, retrain, driver, lambda _: None, MemoryAdmission()).run()
         term.execute_plan.assert_awaited_once()

@@ -7,9 +7,8 @@ from detnewton.datasets.manifest import StoredManifestEntry, write_manifest
 from detnewton.formats.settings import TrainingSettings
 from detnewton.formats.splits import FileEntry
 from detnewton.nodes.coordinator.inputs.snapshots import SnapshotInspector
-from detnewton.training.scheduler.messages import ShardFingerprints
 from testing.commands import run_command
-from tests.training.private_disks import CURRENT, FIRST, LATER_REQUEST, STALE, TIMING, TRUSTING, PrivateDiskRetrain
+from tests.training.private_disks import CURRENT, FIRST, LATER_REQUEST, STALE, TIMING, PrivateDiskRetrain
 
 
 @pytest.mark.parametrize("is_upper_bound", [False, True])
@@ -46,14 +45,6 @@ def test_path_that_nobody_holds_is_missing_data():
     retrain = PrivateDiskRetrain(file_fingerprints=CURRENT)
     retrain.set_files("s", FIRST)
     assert retrain.get_readers() == {"s/new-0": ["s"], "s/new-1": []}
-
-
-@pytest.mark.parametrize("is_marked", [False, True])
-def test_shard_fingerprint_rejects_a_holder_with_other_paths(is_marked):
-    retrain = PrivateDiskRetrain(fingerprint="current", is_upper_bound=False, context=TRUSTING)
-    retrain.set_files("pool-0", STALE, is_marked=is_marked, shard_fingerprint="stale")
-    retrain.set_files("pool-1", CURRENT, is_marked=is_marked, shard_fingerprint="current")
-    assert retrain.get_readers() == {"s/new-0": ["pool-1"], "s/new-1": ["pool-1"]}
 
 
 @pytest.mark.parametrize("paths", [["s/0.csv"], ["s/0.csv", "s/1.csv"]])
@@ -111,8 +102,7 @@ def test_files_that_were_listed_beside_their_replacements_are_missing_until_the_
         retrain.set_files("s", listing)
         retrain.advance_time()
     assert retrain.get_readers() == {path: ["s"] * (path in listings[-1]) for path in listings[0]}
-    retrain = PrivateDiskRetrain(retrain.stored, context=LATER_REQUEST)
-    retrain.set_files("s", listings[-1])
+    retrain = PrivateDiskRetrain(retrain.stored, context=LATER_REQUEST, disks={"s": listings[-1]})
     assert retrain.get_readers() == {path: ["s"] for path in listings[-1]}
 
 
@@ -124,10 +114,11 @@ def test_invalid_file_waits_only_for_its_own_shards_copies_until_the_timeout(pen
     retrain.set_files(
         "standby",
         {pending_path: "paged:100:a" if pending_path in FIRST else "paged:9900:e"},
-        report=ShardFingerprints({}),
+        reported={},
+        has_schema=True,
     )
     retrain.advance_time()
-    supervisor.exclusion.split_errors[index := supervisor.table.tables[0].file_splits["s/new-0"][0]] = "invalid"
+    supervisor.exclusion.split_errors[index := retrain.get_file_splits()["s/new-0"][0]] = "invalid"
     assert retrain.advance_time().is_included[index] == (pending_path in FIRST)
     assert not retrain.advance_time(TIMING.straggler_timeout_seconds).is_included[index]
 
@@ -139,18 +130,10 @@ def test_complete_listing_of_a_shard_with_an_exact_size_excludes_another_holders
     assert retrain.get_readers() == {"s/new-0": ["s"], "s/new-1": ["s"]}
 
 
-def test_late_file_beside_the_files_of_a_shard_fingerprint_is_not_hidden_by_another_holder():
-    retrain = PrivateDiskRetrain(fingerprint="current", is_upper_bound=False)
-    retrain.set_files("s", CURRENT | {"s/late": "paged:100:f"}, shard_fingerprint="late")
-    retrain.set_files("standby", CURRENT, is_marked=False, shard_fingerprint="current")
-    assert retrain.get_readers() == {}
-    assert "s/late" in retrain.machine.get_progress(retrain.now).shard_errors["s"]
-
-
 def test_growing_copy_of_a_shard_with_an_exact_size_is_planned_as_it_ends():
-    retrain = PrivateDiskRetrain(is_upper_bound=False, context=TRUSTING)
+    retrain = PrivateDiskRetrain(is_upper_bound=False)
     for byte_count in range(10, 70, 10):
-        retrain.set_files("s", {"s/0": f"paged:{byte_count}:a"}, is_marked=False)
+        retrain.set_files("s", {"s/0": f"paged:{byte_count}:a"})
         assert retrain.get_readers() == {"s/0": ["s"]}
 
 
@@ -169,18 +152,8 @@ def test_standby_supplies_the_manifests_files_once_a_hung_worker_is_stopped():
     retrain.connect_worker("s")
     retrain.set_files("standby", CURRENT)
     retrain.advance_time(10)
-    retrain.members.disconnect_worker("s")
+    retrain.disconnect_worker("s")
     assert retrain.get_readers() == {"s/new-0": ["standby"], "s/new-1": ["standby"]}
-
-
-def test_slow_listing_of_a_pools_worker_is_awaited_if_the_manifest_has_no_hashes():
-    retrain = PrivateDiskRetrain(is_upper_bound=False, context=TRUSTING)
-    retrain.connect_worker("pool-slow")
-    retrain.set_files("pool-fast", CURRENT)
-    retrain.advance_time(TIMING.straggler_timeout_seconds - 1)
-    assert retrain.list_awaited_names() == ["pool-slow"]
-    retrain.advance_time(2)
-    assert retrain.list_awaited_names() == []
 
 
 @pytest.mark.parametrize("content", ["finished 2027-03-01\n", "finished\n2027-03-01\n"])

@@ -36,10 +36,10 @@ def build_sent_messages(message_type):
     for digest in "abc":
         if message_type is Inventory:
             inventory = build_inventory("w")
-            inventory.file_inventories[0] = FileInventory([], digest=digest)
+            inventory.file_inventories[0] = FileInventory(digest)
             session.set_inventory(inventory)
         else:
-            session.add_fingerprints({"hour": SnapshotFingerprints(digest, digest, {})})
+            session.add_fingerprints({"hour": SnapshotFingerprints(digest)})
     return messages
 
 

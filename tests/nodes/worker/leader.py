@@ -10,7 +10,7 @@ from numpy.testing import assert_allclose
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import DataSettings
-from detnewton.formats.splits import Split
+from detnewton.formats.splits import FileEntry, Split
 from detnewton.optimizer.task import RoundTask, Term
 from detnewton.training.retrain.messages import (
     Acknowledgement,
@@ -95,7 +95,7 @@ class ScriptedLeader:
         files = [
             (age, file)
             for age, file_inventory in enumerate(self.inventory.file_inventories)
-            for file in file_inventory.files
+            for file in unpack_files(file_inventory)
         ]
         splits = {index: Split(files[index][1]) for index in (range(len(files)) if indexes is None else indexes)}
         self.allocate_splits(splits, ages=[age for age, _ in files], **options)
@@ -169,3 +169,15 @@ class ScriptedLeader:
 def get_last_shards(leader):
     reports = leader.get_messages(FingerprintReport)
     return (reports and reports[-1].snapshots["hour"].shards) or {}
+
+
+def unpack_files(file_inventory):
+    """Return the inventory's files as their source lists them, or None if the worker reads the root."""
+    if file_inventory.reads_root:
+        return None
+    columns = file_inventory.list_shards(), file_inventory.list_paths(), file_inventory.get_byte_counts().tolist()
+    versions = (item.rpartition(":") for item in file_inventory.list_versions())
+    return [
+        FileEntry(0, shard, path, byte_count, path.endswith(".parquet"), version, change_time_ns=int(change_time))
+        for shard, path, byte_count, (version, _, change_time) in zip(*columns, versions, strict=True)
+    ]

@@ -90,7 +90,7 @@ def test_many_hung_files_do_not_block_the_other_fingerprints(tmp_path, monkeypat
         return FileHashes(file.path, "", "")
 
     def list_fingerprints():
-        results = cache.poll_results([FingerprintRequest((file,)) for file in files])
+        results = cache.poll_results([FingerprintRequest(file) for file in files])
         return [result.fingerprint for result in results if result and result.fingerprint]
 
     monkeypatch.setattr(fingerprint_cache, "hash_file", compute_after_release)

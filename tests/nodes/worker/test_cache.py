@@ -15,6 +15,7 @@ from detnewton.training.retrain.messages import Submission
 from detnewton.training.scheduler.messages import Inventory
 from testing.shards import build_columns, write_columns, write_shards
 from testing.waiting import wait_until_async
+from tests.nodes.worker.leader import unpack_files
 
 
 def write_plain_file(path, seed, row_count=1000):
@@ -125,7 +126,7 @@ async def test_streamed_split_whose_rows_change_is_a_failure(start_worker, tmp_p
 
     # The next listing has the new change times, and the rows that are loaded then have other content hashes.
     await wait_until_async(lambda: len(leader.get_messages(Inventory)) > 1)
-    files = leader.get_messages(Inventory)[-1].file_inventories[0].files
+    files = unpack_files(leader.get_messages(Inventory)[-1].file_inventories[0])
     splits = {task.index: Split(files[task.index]) if task.index in failures else task.split for task in leader.tasks}
     leader.allocate_splits(splits, retried_splits=failures)
     await wait_until_async(lambda: failures.keys() <= set(leader.list_answered_splits()))

@@ -222,7 +222,7 @@ def test_more_hung_files_than_threads_do_not_block_the_other_files(tmp_path, lea
 
 def test_more_hung_files_than_threads_do_not_block_the_other_fingerprints(tmp_path, lease_files):
     def list_states():
-        results = cache.poll_results([FingerprintRequest(source.files) for source in sources.values()])
+        results = cache.poll_results([FingerprintRequest(*source.files) for source in sources.values()])
         return ["stalled" if item and item.is_stalled else item and bool(item.fingerprint) for item in results]
 
     release, cache = lease_files(sources := write_files(tmp_path, "csv", 100)), FingerprintCache()

@@ -46,7 +46,7 @@ async def test_file_is_hashed_again_soon_after_a_slow_failure(tmp_path, monkeypa
         raise OSError("timeout")
 
     write_snapshot(tmp_path, {"part/0.parquet": build_columns()})
-    request = FingerprintRequest(tuple(list_snapshot_files(DataLocation(str(tmp_path)), "hour").values()))
+    request = FingerprintRequest(*list_snapshot_files(DataLocation(str(tmp_path)), "hour").values())
     monkeypatch.setattr(fingerprint_cache, "_compute_request", fail_slowly)
     cache = FingerprintCache()
     assert cache.compute_result(request).error == "timeout"

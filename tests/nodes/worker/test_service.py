@@ -26,6 +26,7 @@ from detnewton.training.scheduler.messages import (
 )
 from testing.shards import build_columns, write_columns, write_shards
 from testing.waiting import wait_until_async
+from tests.nodes.worker.leader import unpack_files
 
 
 @pytest.fixture
@@ -43,27 +44,31 @@ async def test_expected_listing_is_not_sent(start_worker, tmp_path, paths):
     digests = compute_site_digests(files, compute_change_digest)
 
     for site_digests, expected_files in ((digests, None), (digests | {"site": "other"}, list(files))):
-        assert (await leader.assign_window("hour-0", change_digests=[site_digests])).file_inventories[
-            0
-        ].files == expected_files
+        assert (
+            unpack_files((await leader.assign_window("hour-0", change_digests=[site_digests])).file_inventories[0])
+            == expected_files
+        )
 
 
 async def test_inventory_follows_late_files_and_the_marker(start_worker, tmp_path):
     leader = start_worker("shard-0")
     inventory = await leader.assign_window("hour-0")
-    assert (inventory.file_inventories[0].files, inventory.is_input_error) == (
+    assert (unpack_files(inventory.file_inventories[0]), inventory.is_input_error) == (
         [],
         False,
     ) and "hour-0" in inventory.error
 
     write_shards(tmp_path / "staging", shard_count=2)
     (tmp_path / "staging").rename(tmp_path / "hour-0")
-    await wait_until_async(lambda: leader.get_messages(Inventory)[-1].file_inventories[0].files)
+    await wait_until_async(lambda: unpack_files(leader.get_messages(Inventory)[-1].file_inventories[0]))
     (tmp_path / "hour-0" / "_SUCCESS").touch()
     await wait_until_async(lambda: leader.get_messages(Inventory)[-1].file_inventories[0].is_marked)
 
     inventory = leader.get_messages(Inventory)[-1]
-    assert ([entry.path for entry in inventory.file_inventories[0].files], inventory.error) == (["shard-0.parquet"], "")
+    assert ([entry.path for entry in unpack_files(inventory.file_inventories[0])], inventory.error) == (
+        ["shard-0.parquet"],
+        "",
+    )
 
 
 async def test_invalid_input_is_reported_and_the_next_snapshot_is_served(start_worker, tmp_path, paths):
@@ -81,7 +86,7 @@ async def test_invalid_input_is_reported_and_the_next_snapshot_is_served(start_w
 
 async def test_parts_of_a_file_cover_its_rows_once(start_worker, paths):
     leader = start_worker()
-    entry = (await leader.assign_window("hour-0")).file_inventories[0].files[0]
+    entry = unpack_files((await leader.assign_window("hour-0")).file_inventories[0])[0]
     leader.allocate_splits({part: Split(entry, part, 7) for part in range(7)})
     await leader.run_round(paths[:1])
 
@@ -129,7 +134,7 @@ async def test_pool_worker_starts_on_its_own_copies_and_forgets_those_that_it_do
 ):
     paths, leader = sorted(write_shards(tmp_path / "hour-0", shard_count=18, row_count=100)), start_worker()
     inventory = await leader.assign_window("hour-0")
-    keys = [compute_split_key("hour-0", Split(file)) for file in inventory.file_inventories[0].files]
+    keys = [compute_split_key("hour-0", Split(file)) for file in unpack_files(inventory.file_inventories[0])]
     allocated, other = (index for index, key in enumerate(keys) if key in inventory.cached_keys)
     await wait_until_async(lambda: len(reads.counts) == 2)
 
@@ -305,7 +310,7 @@ async def test_resubmitted_retrain_never_gets_the_listing_of_its_previous_attemp
 
     inventory = await leader.assign_window("hour-0", retrain_id="retrain", attempt=2)
 
-    assert inventory.file_inventories[0].files[0].byte_count == paths[0].stat().st_size
+    assert unpack_files(inventory.file_inventories[0])[0].byte_count == paths[0].stat().st_size
 
 
 async def test_stalled_fingerprints_do_not_block_those_of_later_snapshots(start_worker, tmp_path, reads, monkeypatch):

@@ -26,6 +26,7 @@ from tests.nodes.worker.leader import get_last_shards
 
 ROW_GROUP_SIZE, ROW_GROUP_COUNT = 32_768, 4
 FEATURE_COUNT = 20
+from tests.nodes.worker.leader import unpack_files
 
 
 def write_table(root, suffix="parquet"):
@@ -43,9 +44,7 @@ def write_table(root, suffix="parquet"):
 
 
 async def assign_listed_snapshot(leader, **fields):
-    inventory = await leader.assign_window(
-        "hour", expected_fingerprint_snapshots=["hour"], needs_feature_names=False, **fields
-    )
+    inventory = await leader.assign_window("hour", needs_feature_names=False, **fields)
     leader.feature_names = sorted(f"x{index}" for index in range(FEATURE_COUNT))
     return inventory
 
@@ -108,7 +107,7 @@ async def test_changed_bit_fails_the_split_that_reads_it(start_worker, tmp_path,
     path, _, hashes = write_table(tmp_path)
     invert_bit(path, path.stat().st_size * 5 // 8)
     leader = start_worker(is_private=is_copy)
-    [entry] = (await assign_listed_snapshot(leader)).file_inventories[0].files
+    [entry] = unpack_files((await assign_listed_snapshot(leader)).file_inventories[0])
     allocate_parts(leader, entry, hashes, [1], ROW_GROUP_COUNT, is_copy)
     assert await count_read_bytes(leader) < 0.27 * entry.byte_count
 
@@ -170,9 +169,7 @@ async def test_preloaded_rows_are_verified_when_they_are_allocated(start_worker,
     (path, entry, hashes), leader = write_table(tmp_path), start_worker("part", is_private=True)
     if is_stale:
         invert_bit(path, 1000)
-    await leader.assign_window(
-        "hour", data_settings=DataSettings(features=features), expected_fingerprint_snapshots=["hour"]
-    )
+    await leader.assign_window("hour", data_settings=DataSettings(features=features))
     report = (await wait_until_async(lambda: get_last_shards(leader)))["part"]
     assert (report.files, report.footers) == ({}, {entry.path: hashes.block_list.split()[-1]})
     await wait_until_async(lambda: not leader.worker._slots[""].host.list_preloading_files())
@@ -191,14 +188,14 @@ async def test_preloaded_rows_are_verified_when_they_are_allocated(start_worker,
 async def test_second_model_does_not_repeat_a_preload_and_takes_its_verified_tiles(start_worker, tmp_path, monkeypatch):
     monkeypatch.setattr(fingerprint, "_BLOCK_BYTES", 2**16)
     (_, entry, hashes), leader = write_table(tmp_path), start_worker("part", is_private=True)
-    await leader.assign_window("hour", slot="first", expected_fingerprint_snapshots=["hour"])
+    await leader.assign_window("hour", slot="first")
     host = leader.worker._slots["first"].host
     await wait_until_async(lambda: not host.list_preloading_files())
     allocate_parts(leader, entry, hashes)
     await count_read_bytes(leader)
 
     settings = DataSettings(features=("x1*",))
-    await leader.assign_window("hour", slot="second", expected_fingerprint_snapshots=["hour"], data_settings=settings)
+    await leader.assign_window("hour", slot="second", data_settings=settings)
     allocate_parts(leader, entry, hashes)
     await count_read_bytes(leader)
 

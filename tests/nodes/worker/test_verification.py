@@ -14,7 +14,7 @@ from detnewton.training.retrain.messages import Rejection, RejectionReason
 from detnewton.training.scheduler.messages import FingerprintReport
 from testing.shards import build_columns, write_columns, write_shards
 from testing.waiting import wait_until_async
-from tests.nodes.worker.leader import get_last_shards
+from tests.nodes.worker.leader import get_last_shards, unpack_files
 
 
 @pytest.fixture
@@ -32,7 +32,7 @@ async def test_copy_that_changes_after_its_fingerprint_gives_no_rows_and_no_size
     (path := tmp_path / "hour/part.csv").parent.mkdir()
     path.write_text("x0,label\n" + "1,0\n2,1\n" * 50)
     leader, status = start_worker(is_private=True), path.stat()
-    entry = (await leader.assign_window("hour", needs_feature_names=False)).file_inventories[0].files[0]
+    entry = unpack_files((await leader.assign_window("hour", needs_feature_names=False)).file_inventories[0])[0]
     fingerprint = (await wait_until_async(lambda: get_last_shards(leader)))["part"].files["part.csv"]
     path.write_text("x0,label\n" + "2,0\n1,1\n" * (5 if change == "truncated" else 50))
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))

@@ -167,10 +167,10 @@ class Holders:
                 sites |= {worker.site, ""}
             elif holding.is_source:
                 is_read[holding.indices] = True
-        indices = indices[~is_read[indices]]
-        if not sites:
-            return indices
-        return indices[np.array([self.files.entries[index].site not in sites for index in indices.tolist()], bool)]
+        unread: np.ndarray = indices[~is_read[indices]]
+        if sites:
+            unread = unread[np.array([self.files.entries[index].site not in sites for index in unread.tolist()], bool)]
+        return unread
 
     def has_awaited_files(self) -> bool:
         """Return whether a connected worker has a pending copy of a file that no connected worker may load."""
@@ -178,7 +178,7 @@ class Holders:
         holdings = [holding for worker, holding in self.holdings.items() if worker.is_connected]
         is_awaited[np.concatenate([NO_INDICES, *(holding.pending_indices for holding in holdings)])] = True
         is_awaited[np.concatenate([NO_INDICES, *(h.indices for h in holdings if h.indices is not None)])] = False
-        return is_awaited.any() and len(self.find_files_without_source_reader(np.flatnonzero(is_awaited))) > 0
+        return bool(is_awaited.any()) and len(self.find_files_without_source_reader(np.flatnonzero(is_awaited))) > 0
 
     def _replace_holding(self, worker: Worker) -> None:
         self._waiting_indices.pop(worker, None)
@@ -301,7 +301,7 @@ class Holders:
         holding.pending_indices = indices[~has_hash & is_root_file]
         holding.unhashed_indices = indices[~has_hash & ~is_root_file]
         self._waiting_indices[worker] = indices[~has_hash]
-        return indices[has_hash]
+        return np.compress(has_hash, indices)
 
     def _apply_report(self, worker: Worker, report: SnapshotFingerprints, holding: Holding) -> None:
         """Reject the copies that the worker's own hashes contradict, or that it cannot read."""

@@ -13,25 +13,20 @@ from msgspec.structs import replace
 
 from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.config.deployment import DeploymentConfig, reserve_columns
-from detnewton.control.order import parse_snapshot
 from detnewton.control.snapshots import find_verdict
 from detnewton.control.state import (
     Attempt,
     ClusterState,
     FileSet,
-    LogicalTime,
     ModelRecord,
     Retrain,
-    SnapshotId,
     TrainingRequest,
 )
 from detnewton.datasets.listing import DataLocation
 from detnewton.datasets.table_logs.roots import is_metadata_uri
 from detnewton.formats.codec import compute_digest, encode_value
-from detnewton.formats.pattern_derivation import derive_pattern
 from detnewton.formats.settings import RetrainSpec
 from detnewton.formats.snapshot_manifest import ShardSource, SnapshotManifest
-from detnewton.formats.snapshot_pattern import find_period_start, is_wrapping
 from detnewton.nodes.coordinator.inputs.listing_durations import ListingDurations
 from detnewton.nodes.coordinator.inputs.snapshots import (
     IncompleteSnapshotError,
@@ -104,20 +99,6 @@ def identify_files(listing: WindowListing, verdicts: Mapping[str, ValidationResu
 def _is_unidentified(catalog: SnapshotManifest) -> bool:
     sources = set(catalog.shard_columns.sources)
     return ShardSource.ROOT not in sources and ShardSource.UNLISTED in sources
-
-
-def identify_snapshots(state: ClusterState, request: TrainingRequest, listing: WindowListing) -> list[SnapshotId]:
-    """Return the snapshots of `listing`, newest first, each with the time that its own retrain would give it."""
-    pattern = request.pattern or derive_pattern(request.snapshot.name) or ""
-    snapshots, records = [request.snapshot], state.get_model(request.model).snapshots
-    for name in (item.snapshot for item in listing.snapshots[1:]):
-        if is_wrapping(pattern):
-            snapshots.append(SnapshotId(name, LogicalTime("", find_period_start(pattern, listing.logical_times[name]))))
-        elif name in records and records[name].time:
-            snapshots.append(SnapshotId(name, records[name].time))
-        else:
-            snapshots.append(parse_snapshot(pattern, name))
-    return snapshots
 
 
 class _RequestListing(NamedTuple):

@@ -73,7 +73,7 @@ class ShardLister:
         source_names = {listing.worker for listings in sealed.values() for listing in listings.values()}
         timeouts = {item.name: self._choose_timeout(item.name, source_names, unsealed_names) for item in identities}
         reports = await self._exchange_listings(shards, timeouts)
-        fresh = _collect_listings(shards, identities, reports)
+        fresh = collect_listings(shards, identities, reports)
         # Rows that move between two shards while those are listed would be in both listings, or in neither.
         unstable = [
             catalog.snapshot
@@ -84,7 +84,7 @@ class ShardLister:
         if unstable:
             shards = {snapshot: shards[snapshot] for snapshot in unstable}
             timeouts = {name: self._choose_timeout(name, reports, unsealed_names) for name in reports}
-            second = _collect_listings(shards, identities, await self._exchange_listings(shards, timeouts))
+            second = collect_listings(shards, identities, await self._exchange_listings(shards, timeouts))
             fresh |= {snapshot: select_stable_listings(fresh[snapshot], second[snapshot]) for snapshot in unstable}
         return fresh
 
@@ -116,7 +116,7 @@ class ShardLister:
             del self._exchanges[listing_id]
 
 
-def _collect_listings(
+def collect_listings(
     shards: Mapping[str, set[str]], identities: list[WorkerIdentity], reports: Mapping[str, ListingReport]
 ) -> FreshListings:
     """`shards` are by snapshot. A worker can list only the shard of its credential."""
@@ -131,5 +131,6 @@ def _collect_listings(
             if other_workers:
                 fresh[snapshot][shard] = ShardListing("", [])
             elif worker in reports and (files := reports[worker].files.get(snapshot)) is not None:
-                fresh[snapshot][shard] = ShardListing(worker, sorted(file for file in files if file.shard == shard))
+                own_files = (file for file in files if file.shard == shard and not (file.fingerprint or file.metadata))
+                fresh[snapshot][shard] = ShardListing(worker, sorted(own_files))
     return fresh

@@ -77,7 +77,7 @@ async def _wait_for_new_shard_files(term: LeaderTerm, key: tuple[str, int]) -> b
     A source that is connected and lists nothing is asked again, because its disk may be in the middle of a rewrite.
     """
     while (retrain := _index_retrains(term).get(key)) and (seal := term.state.shard_seals.get(retrain.id)):
-        if (listing := term.lister.find_seal(retrain)) is None:
+        if (listing := await term.lister.find_seal(term.state, retrain)) is None:
             return False
         catalogs, sites = listing.snapshots, term.state.suspended_sites
         start_time = time.monotonic()

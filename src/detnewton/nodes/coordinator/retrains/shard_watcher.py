@@ -4,12 +4,10 @@ import asyncio
 import enum
 from collections.abc import Iterable, Mapping, Sequence
 
-from msgspec.structs import replace
-
 from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.concurrency.tasks import wait_for_event
 from detnewton.control.commands import RecordContent
-from detnewton.control.shard_seals import build_content_command, build_seal, is_seal_current
+from detnewton.control.shard_seals import add_hashes, build_content_command, build_seal, has_same_files, is_seal_current
 from detnewton.control.state import Retrain
 from detnewton.formats.shard_listings import ShardListings, ShardSeal
 from detnewton.formats.snapshot_manifest import SnapshotManifest
@@ -37,8 +35,6 @@ class ShardWatcher:
         self._catalogs: Sequence[SnapshotManifest] = ()
         self._seal: ShardSeal | None = None
         """None if no shard of the window needs a worker's listing."""
-        self._command: RecordContent | None = None
-        """It stores `_seal`."""
         self._is_saved = True
         self._is_reseal_due = asyncio.Event()
         self._unsealed_names: set[str] = set()
@@ -54,23 +50,23 @@ class ShardWatcher:
         if any(catalog.worker_shards for catalog in catalogs):
             self._catalogs, stored = catalogs, self._term.state.shard_seals.get(self._retrain.id)
             if stored and is_seal_current(stored, self._get_retrain()):
-                self._seal, self._command = stored, build_content_command(self._retrain.id, catalogs, stored)
+                self._seal = stored
             else:
-                self._set_seal(await self._list_shards(stored))
+                self._seal, self._is_saved = await self._list_shards(stored), False
         self.state = SealState.SEALED
         return self._seal.listings if self._seal else {}
 
     async def run(self) -> None:
         """Runs until it is cancelled."""
-        while self._command and self.state is not SealState.SUPERSEDED:
+        while self._seal and self.state is not SealState.SUPERSEDED:
             if await wait_for_event(self._is_reseal_due, _POLL_SECONDS) or self._has_new_request():
-                self.state, content_digest = SealState.LISTING, self._command.content_digest
+                self.state = SealState.LISTING
                 if self._unsealed_names:  # Further shards tend to follow, and each new seal restarts the machine.
                     await asyncio.sleep(self._term.config.timing.straggler_grace_seconds)
                 self._is_reseal_due.clear()
-                seal, sources = await self._list_shards(self._seal), _list_sources(self._command.seal)
-                is_changed = self._set_seal(seal).content_digest != content_digest or _list_sources(seal) != sources
-                self.state = SealState.SUPERSEDED if is_changed else SealState.SEALED
+                seal = await self._list_shards(self._seal)
+                self.state = SealState.SEALED if has_same_files(self._seal, seal) else SealState.SUPERSEDED
+                self._set_seal(seal)
                 self._results.notify_waiters()
         await asyncio.Future()
 
@@ -88,23 +84,19 @@ class ShardWatcher:
 
     def add_hashes(self, hashes: Mapping[str, Mapping[str, dict[str, str]]]) -> None:
         """`hashes` are those of a `SaveHashes` instruction."""
-        if self._seal is None or self._command is None or self.state is SealState.SUPERSEDED:
-            return
-        listings = {
-            digest: {
-                shard: replace(item, fingerprints=item.fingerprints | hashes.get(digest, {}).get(shard, {}))
-                for shard, item in shards.items()
-            }
-            for digest, shards in self._seal.listings.items()
-        }
-        if listings != self._seal.listings:
-            self._seal, self._is_saved = replace(self._seal, listings=listings), False
-            self._command = replace(self._command, seal=self._seal)
+        if self._seal and self.state is not SealState.SUPERSEDED:
+            self._set_seal(add_hashes(self._seal, hashes))
 
     def take_command(self) -> RecordContent | None:
         """Return what must be saved before the next round or outcome."""
-        command, self._is_saved = None if self._is_saved else self._command, True
-        return command
+        if self._is_saved or self._seal is None:
+            return None
+        self._is_saved = True
+        return build_content_command(self._retrain.id, self._catalogs, self._seal)
+
+    def _set_seal(self, seal: ShardSeal) -> None:
+        self._is_saved &= seal == self._seal
+        self._seal = seal
 
     def _get_retrain(self) -> Retrain:
         return self._term.state.find_attempt(self._retrain.id, self._retrain.attempt.number) or self._retrain
@@ -118,14 +110,3 @@ class ShardWatcher:
             self._catalogs, self._term.state.suspended_sites, previous, names
         )
         return build_seal(retrain, self._catalogs, self._seal or previous, fresh)
-
-    def _set_seal(self, seal: ShardSeal) -> RecordContent:
-        self._is_saved &= seal == self._seal
-        self._seal, self._command = seal, build_content_command(self._retrain.id, self._catalogs, seal)
-        return self._command
-
-
-def _list_sources(seal: ShardSeal | None) -> set[tuple[str, str, str]]:
-    """Return the catalog digest, the shard and the worker of each listing."""
-    listings = seal.listings if seal else {}
-    return {(digest, shard, item.worker) for digest, shards in listings.items() for shard, item in shards.items()}

@@ -1,4 +1,4 @@
-"""Without a root: a correction between a worker's answer to the final listing and the publication."""
+"""Without a root: a correction between the last round and the publication."""
 
 import asyncio
 
@@ -11,7 +11,6 @@ from detnewton.nodes.coordinator.retrains.driver import MachineDriver
 from detnewton.storage.log.entry import Channel
 from testing.commands import run_successfully
 from testing.deployment import run_node
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.shards import build_columns, write_columns
 from testing.waiting import wait_until_async
 from tests.nodes.coordinator.idle_leader import submit_snapshot
@@ -24,37 +23,33 @@ def write_shard(directory, row_count):
     (directory / "hour-1/_SUCCESS").touch()
 
 
-@pytest.mark.parametrize(
-    "request_time",
-    [
-        "before_publication",
-        "after_publication",
-        pytest.param(None, marks=expect_known_issue("no listing can follow every write that precedes the commit")),
-    ],
-)
-async def test_correction_after_the_final_listing_is_published(tmp_path, monkeypatch, request_time):
+@pytest.mark.parametrize("request_time", ["before_publication", "after_publication", None])
+async def test_correction_after_the_last_round_is_published(tmp_path, monkeypatch, request_time):
     disk, config_path = tmp_path / "east", tmp_path / "deployment/deployment.toml"
     write_shard(disk, 1000)
-    check_listings, is_corrected = MachineDriver.check_listings, asyncio.Event()
+    build_commit, is_corrected = MachineDriver.build_commit, asyncio.Event()
 
     async def submit_retrain():
         return await submit_snapshot(leader.term, None, "hour-1", gate=False)
 
     async def correct_files(driver):
-        is_current = await check_listings(driver)
-        if is_current and not is_corrected.is_set():
+        draft = await build_commit(driver)
+        if draft.record.outcome and not is_corrected.is_set():
             is_corrected.set()
             write_shard(disk, 1500)
             if request_time == "before_publication":
                 await submit_retrain()
-        return is_current
+        return draft
 
     async def publish_snapshot():
         retrain_id = await submit_retrain()
         await wait_until_async(lambda: leader.term.saved_state.retrains[retrain_id].is_finished)
-        return (await leader.term.log.read_channel(Channel.PUBLISHED)).decode_model().row_count
+        return get_row_count()
 
-    monkeypatch.setattr(MachineDriver, "check_listings", correct_files)
+    def get_row_count():
+        return leader.term.log.get_channel(Channel.PUBLISHED).decode_model().row_count
+
+    monkeypatch.setattr(MachineDriver, "build_commit", correct_files)
     with PortReservations() as ports:
         address = f"--replica={HOST}:{ports.reserve_free_port()}"
         run_successfully("init", config_path.parent, address, "--shard=east", "--max-shard-rows=2000")
@@ -66,6 +61,9 @@ async def test_correction_after_the_final_listing_is_published(tmp_path, monkeyp
                 row_count = await publish_snapshot()
                 if request_time == "after_publication":
                     row_count = await publish_snapshot()
+                elif request_time is None:  # The follow-up.
+                    await wait_until_async(lambda: get_row_count() == 1500)
+                    row_count = get_row_count()
             task.cancel()
     assert is_corrected.is_set()
-    check_expectation(row_count == 1500, row_count)
+    assert row_count == 1500
