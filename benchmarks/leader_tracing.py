@@ -32,8 +32,8 @@ TRACED_FUNCTIONS = {
         "list_window": 0,
     },
     "nodes.coordinator.retrains.file_watcher": {"FileWatcher.wait_for_window": 0, "FileWatcher._reseal_window": 0},
+    "nodes.coordinator.inputs.shard_listings": {"ShardLister.list_shards": 0},
     "nodes.coordinator.retrains.driver": {
-        "ShardLister.list_shards": 0,
         "MachineDriver.refresh_progress": 0,
         "MachineDriver._step": 0.05,
     },

@@ -89,7 +89,7 @@ def test_shards_that_are_still_being_written_are_awaited(is_upper_bound):
     result = Simulation().run_retrain(DIRECTORIES, faults=WritingInProgress(50, True), **options)
     assert_optimal(result, DIRECTORIES)
     assert (result.model.row_count, result.model.coverage) == (20 * ROW_COUNT, 1.0)
-    assert result.delays and result.summaries[0].timings["gather"] + 50 * is_upper_bound > 50
+    assert result.delays and result.seconds > 50
 
 
 @pytest.mark.parametrize("has_marker_later", [True, False])

@@ -65,7 +65,7 @@ def test_source_needs_no_hash_and_a_standby_supplies_only_hashed_files():
     retrain.set_files("standby", CURRENT)
     assert retrain.get_readers() == build_readers("s")
     retrain.set_files("s", CURRENT, reported=FIRST)
-    assert retrain.get_readers() == {"s/new-0": ["s", "standby"], "s/new-1": ["s"]}
+    retrain.advance_time()
     retrain.disconnect_worker("s")
     assert retrain.get_readers(30) == {"s/new-0": ["standby"], "s/new-1": []}
     assert "has not reported its files' hashes" in retrain.get_error()
@@ -143,7 +143,9 @@ def test_standby_replaces_a_primary_whose_new_disk_is_empty(is_same_machine, is_
 def test_deleted_file_stays_in_its_shard_until_an_operators_next_request(context):
     retrain = seal_shard()
     retrain.set_files("s", FIRST)
-    assert retrain.get_readers() == {"s/new-0": ["s", "standby"], "s/new-1": ["standby"]}
+    assert retrain.get_readers()["s/new-1"] == ["standby"]
+    retrain.disconnect_worker("standby")
+    assert retrain.get_readers(30) == {"s/new-0": ["s"], "s/new-1": []}
     retrain = PrivateDiskRetrain(retrain.stored, context=context, disks={"s": FIRST})
     assert retrain.get_readers() == {"s/new-0": ["s"]} | ({} if context is LATER_REQUEST else {"s/new-1": []})
 

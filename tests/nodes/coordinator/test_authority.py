@@ -1,6 +1,5 @@
 """Nothing of a copy counts until it equals its file's authority. On real processes."""
 
-import json
 import os
 import shutil
 import signal
@@ -8,8 +7,8 @@ import signal
 import numpy as np
 import pytest
 
-from detnewton.datasets.fingerprint import compute_sampled_fingerprint
-from detnewton.datasets.snapshots import find_files
+from detnewton.config.deployment import load_config
+from detnewton.errors import InputError
 from testing.commands import run_command
 from testing.deployment import run_deployment, run_node
 from testing.shards import build_columns
@@ -52,7 +51,8 @@ def test_stale_copy_delays_the_retrain_until_it_is_repaired(tmp_path, case):
             del fingerprints["part/0.parquet"]
         elif case == "sampled_manifest":
             manifest["format_version"] = 2
-            fingerprints["part/0.parquet"] = compute_sampled_fingerprint(*find_files(str(paths[0])), "label")
+            manifest["shards"][0].pop("blocks", None)
+            fingerprints["part/0.parquet"] = f"{paths[0].stat().st_size}:{'0' * 16}"
 
     if "manifest" in case:
         write_manifest(tmp_path / "data/hour", edit_manifest)
@@ -67,35 +67,35 @@ def test_stale_copy_delays_the_retrain_until_it_is_repaired(tmp_path, case):
         assert_optimal(client, retrain_id, paths)
 
 
-def test_larger_copy_does_not_win_over_a_smaller_one(tmp_path):
+def test_pools_copies_without_hashes_are_missing_data(tmp_path):
     files = {f"part-{index}.parquet": build_columns(seed=index) for index in range(2)}
-    write_snapshot(tmp_path / "a", files | {"part-0.parquet": negate_cell(files["part-0.parquet"])})
-    paths = write_snapshot(tmp_path / "b", files)
-    write_file(paths[0], files["part-0.parquet"], compression="zstd")
-    assert paths[0].stat().st_size < (tmp_path / "a/hour/part-0.parquet").stat().st_size
-    worker_options = [[*POOL, "--data-directory", tmp_path / disk] for disk in "ab"]
-    with run_deployment(tmp_path, [], worker_options, trusts_copies=True) as client:
-        wait_until(lambda: len(client.get_status().workers) == 2)
+    write_snapshot(tmp_path / "a", files)
+    with run_deployment(tmp_path, [], [[*POOL, "--data-directory", tmp_path / "a"]]) as client:
         retrain_id = client.submit_retrain("hour", manifest=build_manifest_entries(files))
-        wait_for_delay(client, retrain_id, "have different copies")
-        shutil.copyfile(paths[0], tmp_path / "a/hour/part-0.parquet")
-        assert_optimal(client, retrain_id, paths)
+        wait_for_delay(client, retrain_id, "a pool's copy may be stale: run `detnewton manifest --write`")
 
 
-@pytest.mark.parametrize("has_root", [True, False], ids=["root_without_data_files", "fingerprint_in_request"])
-def test_sole_stale_copy_in_a_pool_is_rejected_although_the_leader_has_no_data_file(tmp_path, has_root):
+def test_trust_in_unverified_copies_is_refused_with_the_remedy(tmp_path):
+    assert run_command("init", tmp_path, "--replica", "127.0.0.1:1").returncode == 0
+    config_path = tmp_path / "deployment.toml"
+    content = config_path.read_text().replace("trust_unverified_copies = false\n", "")
+    config_path.write_text(content.replace("[snapshots]\n", "[snapshots]\ntrust_unverified_copies = false\n"))
+    load_config(config_path)
+    config_path.write_text(content.replace("[snapshots]\n", "[snapshots]\ntrust_unverified_copies = true\n"))
+    with pytest.raises(InputError, match="detnewton manifest --write"):
+        load_config(config_path)
+
+
+def test_sole_stale_copy_in_a_pool_is_rejected_although_the_leader_has_no_data_file(tmp_path):
     columns, root = build_columns(), tmp_path / "root"
     paths = write_snapshot(tmp_path / "source", {"part/0.parquet": columns})
     write_manifest(tmp_path / "source/hour")
     shutil.copytree(tmp_path / "source", root, ignore=shutil.ignore_patterns("part"))
     (copy,) = write_snapshot(tmp_path / "a", {"part/0.parquet": negate_cell(columns)})
-    (entry,) = json.loads((root / "hour/_manifest.json").read_text())["shards"]
-    del entry["files"]
-    options = ["--data", root] if has_root else []
     worker_options = [[*POOL, "--data-directory", tmp_path / "a"]]
-    with run_deployment(tmp_path, options, worker_options, trusts_copies=not has_root) as client:
+    with run_deployment(tmp_path, ["--data", root], worker_options) as client:
         wait_until(lambda: client.get_status().workers)
-        retrain_id = client.submit_retrain("hour", manifest=None if has_root else [entry])
+        retrain_id = client.submit_retrain("hour")
         wait_for_delay(client, retrain_id, "differs from the manifest's")
         shutil.copyfile(paths[0], copy)
         assert_optimal(client, retrain_id, paths)
@@ -113,9 +113,10 @@ def test_categories_of_a_stale_copy_do_not_reach_the_encoding(tmp_path, has_root
     manifest = build_manifest_entries(files)
     if not has_root:  # Its absence keeps the first round open for the disconnect grace, but not the profiles.
         manifest.append({"shard": "absent", "row_count": 100, "weight_sum": 100})
-    init_options = ["--data", tmp_path / "data"] * has_root
-    worker_arguments = "worker", "--config", tmp_path / "deployment.toml", *POOL, "--worker-name", "a"
-    with run_deployment(tmp_path, init_options, [], trusts_copies=not has_root) as client:
+    init_options = ["--data", tmp_path / "data"] if has_root else ["--shard", "part", "--max-shard-rows", 2000]
+    credential = [*POOL, "--worker-name", "a"] if has_root else ["--name", "part"]
+    worker_arguments = "worker", "--config", tmp_path / "deployment.toml", *credential
+    with run_deployment(tmp_path, init_options, []) as client:
         # After SIGTERM, the worker would finish the retrain within its `notice_seconds`.
         with run_node(*worker_arguments, "--data-directory", tmp_path / "disk", stop_signal=signal.SIGINT):
             wait_until(lambda: client.get_status().workers)

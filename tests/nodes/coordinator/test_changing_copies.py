@@ -1,6 +1,7 @@
 """Copies are changed, truncated, deleted and repaired at seeded times while retrains run. On real processes."""
 
 import contextlib
+import itertools
 import os
 import random
 import shutil
@@ -12,7 +13,7 @@ from detnewton import Client
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.deployment import load_config
 from testing.commands import COMMAND, run_command
-from testing.deployment import bootstrap_deployment, trust_unverified_copies
+from testing.deployment import bootstrap_deployment
 from testing.processes import run_process
 from testing.reference import compute_model_gap
 from testing.shards import build_columns
@@ -44,8 +45,6 @@ class Deployment(contextlib.ExitStack):
         options = ["--data", self.directory / "data"] * (self._authority != "agreement")
         options += ["--shard", "part", "--max-shard-rows", FILE_COUNT * ROW_COUNT] * (self._layout == "standby")
         assert run_command("init", self.directory, "--replica", address, *options).returncode == 0
-        if (self._layout, self._authority) == ("pool", "agreement"):
-            trust_unverified_copies(self._config[1])
         credentials = [["--name", "pool-default", "--worker-name", name] for name in "ab"]
         if self._layout == "standby":
             credentials = [["--name", "part"], ["--name", "standby"]]
@@ -69,19 +68,10 @@ class Deployment(contextlib.ExitStack):
         self._replica = self._start_node("coordinator", "--name", "replica-0")
         self._wait_for_workers()
 
-    def submit_with_lost_files(self, number):
-        """Return the id of a retrain that waits, because the designated worker lists its marker and only one file."""
-        for name in list(FILES)[1:]:
-            (self.directory / "disk-0/hour" / name).unlink()
-        wait_for_delay(self.client, retrain_id := self.submit_retrain(number), "delete that marker")
-        return retrain_id
-
     def change_copy(self, generator):
-        """Without a root or hashes, the designated worker's disk or one of a pool's copies stays valid."""
+        """Without a root or hashes, the designated worker's disk stays valid."""
         index = generator.randrange(FILE_COUNT // 3)
-        disk = index % 2 if self._authority == "agreement" else generator.randrange(2)
-        if (self._layout, self._authority) == ("standby", "agreement"):
-            disk = 1
+        disk = 1 if self._authority == "agreement" else generator.randrange(2)
         name, action = (
             f"part/{index}.parquet",
             generator.choice(["change", "overwrite", "truncate", "delete", "repair"]),
@@ -100,17 +90,14 @@ class Deployment(contextlib.ExitStack):
         else:
             path.unlink()
 
-    def repair_copies(self, disks=(0, 1)):
-        for disk, name in ((disk, name) for disk in disks for name in FILES):
+    def repair_copies(self):
+        for disk, name in ((disk, name) for disk in (0, 1) for name in FILES):
             path = self.directory / f"disk-{disk}/hour" / name
             if not path.exists() or path.read_bytes() != (self.directory / "source/hour" / name).read_bytes():
                 write_file(path, FILES[name])
 
     def submit_retrain(self, number):
-        row_count = FILE_COUNT * ROW_COUNT
-        has_manifest = (self._layout, self._authority) == ("pool", "agreement")
-        manifest = [{"shard": "part", "row_count": row_count, "weight_sum": row_count}] if has_manifest else None
-        return self.client.submit_retrain("hour", l2=1e-4 * (number + 1), gate=False, manifest=manifest)
+        return self.client.submit_retrain("hour", l2=1e-4 * (number + 1), gate=False)
 
     def check_model(self, version):
         model = self.client.get_model(version)
@@ -128,8 +115,10 @@ class Deployment(contextlib.ExitStack):
         )
 
 
-@pytest.mark.parametrize("authority", ["root", "root_and_manifest", "manifest", "agreement"])
-@pytest.mark.parametrize("layout", ["pool", "standby"])
+@pytest.mark.parametrize(
+    ("layout", "authority"),
+    [*itertools.product(["pool", "standby"], ["root", "root_and_manifest", "manifest"]), ("standby", "agreement")],
+)
 def test_every_published_model_has_the_authoritys_rows(tmp_path, layout, authority):
     generator = random.Random(f"{SEED} {layout} {authority}")
     with Deployment(tmp_path, layout, authority) as deployment:
@@ -141,8 +130,6 @@ def test_every_published_model_has_the_authoritys_rows(tmp_path, layout, authori
                 if index == submission_index:
                     retrain_id = deployment.submit_retrain(number)
                 if index == failover_index and number == 1:
-                    if (layout, authority) == ("pool", "agreement"):  # A sole stale copy would match the manifest.
-                        deployment.repair_copies()
                     deployment.replace_leader()
                 time.sleep(generator.expovariate(20))
             deployment.repair_copies()
@@ -155,19 +142,6 @@ def test_every_published_model_has_the_authoritys_rows(tmp_path, layout, authori
         "audit", "--state-directory", load_config(tmp_path / "deployment.toml").coordinators[0].data_directory
     )
     assert result.returncode == 0, result.stderr
-
-
-def test_registration_outlasts_the_leader_but_not_its_request(tmp_path):
-    with Deployment(tmp_path, "standby", "agreement") as deployment:
-        deployment.start_nodes()
-        assert deployment.client.wait_for_retrain(deployment.submit_retrain(0), timeout_seconds=90).state == "published"
-        retrain_id = deployment.submit_with_lost_files(1)
-        deployment.replace_leader()
-        (tmp_path / "disk-0/hour/_SUCCESS").unlink()
-        status = deployment.client.wait_for_retrain(retrain_id, timeout_seconds=90)
-        assert status.state == "published" and deployment.check_model(status.version).coverage == 1
-        deployment.workers[0].kill()
-        wait_for_delay(deployment.client, deployment.submit_retrain(2), "manifest --write")
 
 
 def test_repeated_request_trains_again_only_if_a_designated_worker_lists_other_content(tmp_path):
@@ -185,24 +159,9 @@ def test_repeated_request_trains_again_only_if_a_designated_worker_lists_other_c
         assert deployment.check_model(run_retrain()).version > version
 
 
-def test_changing_copies_of_a_standby_that_is_the_only_reader_are_not_trained_on(tmp_path):
-    """While the designated worker runs, it is the primary of every split, so the standby's rows are rarely counted."""
-    generator = random.Random(f"{SEED} only reader")
+def test_request_after_the_death_of_a_designated_worker_does_not_use_its_standby(tmp_path):
     with Deployment(tmp_path, "standby", "agreement") as deployment:
         deployment.start_nodes()
         assert deployment.client.wait_for_retrain(deployment.submit_retrain(0), timeout_seconds=90).state == "published"
-        retrain_id = deployment.submit_with_lost_files(1)
-        for name in list(FILES)[-2:]:  # Over 10% of the rows, in files that `change_copy` never repairs.
-            write_file(tmp_path / "disk-1/hour" / name, FILES[name] | {"x0": -FILES[name]["x0"]})
-        (tmp_path / "disk-0/hour/_SUCCESS").unlink()
-        for index in range(FAULT_COUNT):
-            deployment.change_copy(generator)
-            if index == FAULT_COUNT // 2:
-                deployment.replace_leader()
-            time.sleep(generator.expovariate(20))
-        wait_until(lambda: deployment.client.get_retrain(retrain_id).state not in ("pending", "running"))
-        wait_for_delay(deployment.client, retrain_id, "the copy of worker 'standby' differs")
-        deployment.repair_copies(disks=[1])
-        status = deployment.client.wait_for_retrain(retrain_id, timeout_seconds=90)
-        assert status.state == "published", status.reason
-        deployment.check_model(status.version)
+        deployment.workers[0].kill()
+        wait_for_delay(deployment.client, deployment.submit_retrain(1), "manifest --write")

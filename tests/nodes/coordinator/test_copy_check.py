@@ -43,7 +43,10 @@ class Retrain:
             file_fingerprints=manifest and {FILE.path: manifest},
         )
         catalog = self.manifest = SnapshotManifest.from_shards(
-            snapshot="hour", shards=[shard], digest="catalog", block_lists={manifest: block_list} if block_list else {}
+            snapshot="hour",
+            shards=[shard],
+            digest=str((root_file, manifest)),
+            block_lists={manifest: block_list} if block_list else {},
         )
         window = Window(catalogs=[catalog], feature_names=feature_names and list(feature_names))
         spec = RetrainSpec(snapshot="hour", manifest=[], settings=TrainingSettings())
@@ -286,7 +289,7 @@ def test_copy_is_allocated_without_a_report_unless_no_load_can_verify_what_it_st
     assert bool(retrain.list_tasks()) == (obstacle == "none")
     retrain.send_report("a", VALID)
     assert retrain.list_tasks() == {("a", combine_fingerprints([VALID]))}
-    assert list(retrain.list_instructions(Allocate)[0].allocations[0].fingerprints.values()) == [[VALID]]
+    assert list(retrain.list_instructions(Allocate)[-1].allocations[0].fingerprints.values()) == [[VALID]]
 
 
 def test_footer_verifies_the_feature_names_and_the_task_has_the_block_list():

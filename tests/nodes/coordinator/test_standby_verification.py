@@ -70,12 +70,14 @@ def test_stale_standby_is_not_trained_on_while_the_primarys_listing_hangs(tmp_pa
 
 def test_stale_standby_is_not_trained_on_while_the_primary_is_down(tmp_path, primary_paths):
     with run_deployment(tmp_path, SHARD_OPTIONS, []) as client, run_standby(tmp_path):
-        wait_for_delay(client, retrain_id := client.submit_retrain("hour"), "has not registered its files")
+        wait_for_delay(
+            client, retrain_id := client.submit_retrain("hour"), "has not listed its files since the request"
+        )
         with run_primary(tmp_path, "part"):
             assert_optimal(client, retrain_id, primary_paths)
 
 
-def test_only_credential_of_a_shard_registers_it_under_any_name(tmp_path, primary_paths):
+def test_only_credential_of_a_shard_lists_it_under_any_name(tmp_path, primary_paths):
     with run_deployment(tmp_path, SHARD_OPTIONS, []) as client:
         (tmp_path / "credentials/workers/part.json").unlink()
         issue = partial(

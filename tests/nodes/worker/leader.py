@@ -166,9 +166,9 @@ class ScriptedLeader:
         await self.check_answer(paths, decays)
 
 
-def get_last_shards(leader):
+def get_last_report(leader):
     reports = leader.get_messages(FingerprintReport)
-    return (reports and reports[-1].snapshots["hour"].shards) or {}
+    return reports[-1].snapshots["hour"] if reports else None
 
 
 def unpack_files(file_inventory):

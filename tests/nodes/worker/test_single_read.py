@@ -22,11 +22,10 @@ from detnewton.training.scheduler.messages import FingerprintReport
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.shards import build_columns
 from testing.waiting import wait_until_async
-from tests.nodes.worker.leader import get_last_shards
+from tests.nodes.worker.leader import get_last_report, unpack_files
 
 ROW_GROUP_SIZE, ROW_GROUP_COUNT = 32_768, 4
 FEATURE_COUNT = 20
-from tests.nodes.worker.leader import unpack_files
 
 
 def write_table(root, suffix="parquet"):
@@ -117,7 +116,7 @@ async def test_changed_bit_fails_the_split_that_reads_it(start_worker, tmp_path,
     failure = (await wait_until_async(leader.collect_failures))[2]
     assert (failure.size, failure.is_input_error, leader.get_answers()) == (SplitSize(), not is_copy, [])
     if is_copy:
-        assert (await wait_until_async(lambda: get_last_shards(leader)))["part"].files[path.name] != hashes.fingerprint
+        assert (await wait_until_async(lambda: get_last_report(leader))).files[path.name] != hashes.fingerprint
 
 
 @pytest.mark.parametrize("task", [None, b""], ids=["load", "profile"])
@@ -158,7 +157,7 @@ async def test_copy_that_cannot_be_decoded_is_no_input_error(start_worker, tmp_p
 async def test_designated_worker_registers_and_trains_from_one_read(start_worker, tmp_path, features):
     (_, entry, hashes), leader = write_table(tmp_path), start_worker("part", is_private=True)
     await leader.assign_window("hour", data_settings=DataSettings(features=features))
-    assert (await wait_until_async(lambda: get_last_shards(leader)))["part"].files == {entry.path: hashes.fingerprint}
+    assert (await wait_until_async(lambda: get_last_report(leader))).files == {entry.path: hashes.fingerprint}
     allocate_parts(leader, entry, hashes._replace(block_list=""))
     assert await count_read_bytes(leader) < 1.03 * entry.byte_count
 
@@ -170,7 +169,7 @@ async def test_preloaded_rows_are_verified_when_they_are_allocated(start_worker,
     if is_stale:
         invert_bit(path, 1000)
     await leader.assign_window("hour", data_settings=DataSettings(features=features))
-    report = (await wait_until_async(lambda: get_last_shards(leader)))["part"]
+    report = await wait_until_async(lambda: get_last_report(leader))
     assert (report.files, report.footers) == ({}, {entry.path: hashes.block_list.split()[-1]})
     await wait_until_async(lambda: not leader.worker._slots[""].host.list_preloading_files())
 

@@ -10,11 +10,10 @@ from detnewton.datasets.fingerprint import hash_file
 from detnewton.datasets.listing import DataLocation, compute_change_digest, compute_site_digests, list_snapshot_files
 from detnewton.formats.fingerprints import combine_fingerprints
 from detnewton.formats.splits import Split, SplitSize
-from detnewton.training.retrain.messages import Rejection, RejectionReason
 from detnewton.training.scheduler.messages import FingerprintReport
 from testing.shards import build_columns, write_columns, write_shards
 from testing.waiting import wait_until_async
-from tests.nodes.worker.leader import get_last_shards, unpack_files
+from tests.nodes.worker.leader import get_last_report, unpack_files
 
 
 @pytest.fixture
@@ -31,9 +30,13 @@ def list_files(root):
 async def test_copy_that_changes_after_its_fingerprint_gives_no_rows_and_no_size(start_worker, tmp_path, change, task):
     (path := tmp_path / "hour/part.csv").parent.mkdir()
     path.write_text("x0,label\n" + "1,0\n2,1\n" * 50)
-    leader, status = start_worker(is_private=True), path.stat()
-    entry = unpack_files((await leader.assign_window("hour", needs_feature_names=False)).file_inventories[0])[0]
-    fingerprint = (await wait_until_async(lambda: get_last_shards(leader)))["part"].files["part.csv"]
+    leader, status = start_worker("part", is_private=True), path.stat()
+    entry = unpack_files(
+        (
+            await leader.assign_window("hour", needs_feature_names=False, worker_listed_snapshots=["hour"])
+        ).file_inventories[0]
+    )[0]
+    fingerprint = (await wait_until_async(lambda: get_last_report(leader))).files["part.csv"]
     path.write_text("x0,label\n" + "2,0\n1,1\n" * (5 if change == "truncated" else 50))
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
 
@@ -43,9 +46,7 @@ async def test_copy_that_changes_after_its_fingerprint_gives_no_rows_and_no_size
 
     failure = (await wait_until_async(leader.collect_failures))[0]
     assert (failure.size, failure.is_input_error, leader.get_answers()) == (SplitSize(), False, [])
-    await wait_until_async(
-        lambda: [item.files for item in get_last_shards(leader).values()] not in ([], [{"part.csv": fingerprint}])
-    )
+    await wait_until_async(lambda: get_last_report(leader).files != {"part.csv": fingerprint})
 
 
 async def test_file_that_is_truncated_while_it_is_loaded_gives_no_size(start_worker, paths, reads):
@@ -100,33 +101,40 @@ async def test_reader_of_the_root_reads_only_a_mismatching_file_again_and_sends_
     assert not leader.get_messages(FingerprintReport)
 
 
-async def test_files_in_the_roots_path_are_hashed_when_the_leader_asks(start_worker, tmp_path, paths):
+async def test_designated_worker_hashes_its_files_in_the_roots_path_if_it_is_their_source(
+    start_worker, tmp_path, paths
+):
     leader = start_worker("shard-0")
-    assert (await leader.assign_window("hour")).file_inventories[0].is_root_path
-    leader.worker.handle_rejection(Rejection(reason=RejectionReason.UNVERIFIED_COPIES, worker="worker", detail="hour"))
-    shards = await wait_until_async(lambda: get_last_shards(leader))
-    assert shards["shard-0"].files == {paths[0].name: hash_file(next(iter(list_files(tmp_path).values()))).fingerprint}
+    assert (await leader.assign_window("hour", worker_listed_snapshots=["hour"])).file_inventories[0].is_root_path
+    report = await wait_until_async(lambda: get_last_report(leader))
+    assert report.files == {paths[0].name: hash_file(next(iter(list_files(tmp_path).values()))).fingerprint}
 
 
-async def test_hung_and_failed_reads_cost_only_their_files_and_are_tried_again(start_worker, paths, reads, monkeypatch):
+async def test_hung_and_failed_reads_cost_only_their_files_and_are_tried_again(
+    start_worker, tmp_path, reads, monkeypatch
+):
+    paths = write_shards(tmp_path / "hour/part", shard_count=6, row_count=100)
+    names = [f"part/{path.name}" for path in paths]
+
     def intercept_read(file, report_progress):
         reads.intercept_read(os.path.basename(file.path))
         return hash_file(file, report_progress)
 
-    def list_hashed_shards():
-        return [name for name, item in get_last_shards(leader).items() if item.files]
+    def count_results():
+        report = get_last_report(leader)
+        return report and (len(report.files), len(report.errors))
 
     monkeypatch.setattr(fingerprint_cache, "hash_file", intercept_read)
     monkeypatch.setattr(fingerprint_cache, "HANG_TIMEOUT_SECONDS", 0.2)
-    gates, leader = [reads.stall_file(path.name) for path in paths[:4]], start_worker(is_private=True)
+    gates, leader = [reads.stall_file(path.name) for path in paths[:4]], start_worker("part", is_private=True)
     reads.errors[paths[4].name] = OSError(5, "Input/output error")
-    await leader.assign_window("hour", needs_feature_names=False)
+    await leader.assign_window("hour", needs_feature_names=False, worker_listed_snapshots=["hour"])
 
-    await wait_until_async(lambda: list_hashed_shards() == ["shard-5"] and len(get_last_shards(leader)) == len(paths))
-    assert "has not answered" in get_last_shards(leader)["shard-0"].errors[paths[0].name]
-    stalled_paths = [path for item in get_last_shards(leader).values() for path in item.stalled_paths]
-    assert sorted(stalled_paths) == [path.name for path in paths[:4]]
+    await wait_until_async(lambda: count_results() == (1, 5))
+    report = get_last_report(leader)
+    assert list(report.files) == names[5:] and "has not answered" in report.errors[names[0]]
+    assert sorted(report.stalled_paths) == names[:4]
     reads.errors.clear()
     for gate in gates:
         gate.set()
-    await wait_until_async(lambda: len(list_hashed_shards()) == len(paths))
+    await wait_until_async(lambda: count_results() == (6, 0))

@@ -2,7 +2,6 @@
 
 import itertools
 import math
-import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -397,19 +396,6 @@ def measure_chunks(footer: bytes) -> tuple[int, bool]:
     )
     may_have_large_pages = not len(sizes) or bool(sizes.max() > min(_LARGE_CHUNK_BYTES, _LARGE_NUMERIC_PAGE_BYTES))
     return _PARSED_CHUNK_BYTES * len(sizes), may_have_large_pages
-
-
-def find_chunk_ranges(footer: bytes, name: str) -> Iterator[tuple[int, int]]:
-    """Yield the offset and the byte count of each chunk of the column `name`, in any ASCII case.
-
-    Parsing a wide footer takes milliseconds. This searches it for the encoded `path_in_schema` (field 3), and parses
-    only the fields that follow, whose ids are therefore lower by 3.
-    """
-    pattern = rb"\x19\x18[\x80-\xff]*[\x00-\x7f]%b(?=\x15)" % re.escape(name.encode())
-    for match in re.finditer(pattern, footer, re.IGNORECASE):
-        remainder = np.frombuffer(footer, np.uint8, offset=match.end())
-        for size, *offsets in _read_records(remainder, (), [(4,), (6,), (8,)], 1).tolist():
-            yield min((offset for offset in offsets if offset > 0), default=0), size
 
 
 def _read_records(

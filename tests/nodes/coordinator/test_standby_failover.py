@@ -1,0 +1,65 @@
+"""Without a root: a standby supplies the sealed files of a dead designated worker, under a new leader too."""
+
+import asyncio
+import signal
+from contextlib import ExitStack
+
+from detnewton.cluster.ports import HOST, PortReservations
+from detnewton.config.deployment import load_config
+from detnewton.formats.settings import ManifestEntry
+from detnewton.nodes.coordinator.process import open_replica
+from detnewton.storage.log.entry import Channel
+from testing.commands import run_successfully
+from testing.deployment import run_node
+from testing.reference import compute_model_gap
+from testing.shards import build_columns
+from testing.snapshot_files import write_file, write_snapshot
+from testing.waiting import wait_until_async
+from tests.nodes.coordinator.idle_leader import submit_snapshot
+
+FILES = {f"part/{index}.parquet": build_columns(1000, seed=index) for index in range(3)}
+MANIFEST = [ManifestEntry(shard=name, row_count=3000, weight_sum=3000) for name in ("late", "part")]
+
+
+async def test_seal_outlasts_its_worker_and_the_leader_and_rejects_a_changed_copy(tmp_path):
+    """The shard `late` delays the retrain. Exact sizes keep `part` sealed when it arrives."""
+    config_path = tmp_path / "deployment/deployment.toml"
+    paths = write_snapshot(tmp_path / "part", FILES)
+    paths += write_snapshot(tmp_path / "late", {"late/0.parquet": build_columns(3000, seed=9)})
+    copy_path, *_ = write_snapshot(tmp_path / "standby", FILES)
+
+    def run_worker(name):
+        options = "--config", config_path, "--name", name, "--data-directory", tmp_path / name
+        return run_node("worker", *options, stop_signal=signal.SIGKILL)
+
+    def count_stored_hashes():
+        seal = leader.term.saved_state.shard_seals.get(retrain_id)
+        return seal and sum(len(item.fingerprints) for shards in seal.listings.values() for item in shards.values())
+
+    def get_errors():
+        progress = (live_state := leader.get_live_state(False)) and live_state.progress
+        return " ".join(progress.shard_errors.values()) if progress else ""
+
+    with PortReservations() as ports, ExitStack() as workers:
+        address = f"--replica={HOST}:{ports.reserve_free_port()}"
+        run_successfully("init", config_path.parent, address, "--shard=part", "--shard=late", "--max-shard-rows=3000")
+        run_successfully("credential", "worker", "--config", config_path, "--name=standby", "--shard=part")
+        async with open_replica(load_config(config_path), "replica-0") as replica, asyncio.TaskGroup() as tasks:
+            await replica.history.catch_up(force=False)
+            task, leader = tasks.create_task(replica.run()), replica.leader
+            workers.enter_context(run_worker("standby"))
+            with run_worker("part"):
+                await wait_until_async(lambda: leader.term and len(leader.hub.get_workers()) == 2)
+                retrain_id = await submit_snapshot(leader.term, None, "hour", manifest=MANIFEST, gate=False)
+                await wait_until_async(lambda: count_stored_hashes() == len(FILES))
+            columns = FILES["part/0.parquet"]
+            write_file(copy_path, columns | {"x0": -columns["x0"]})
+            (first_term := leader.term).end("the test replaces the leader")
+            await wait_until_async(lambda: leader.term not in (None, first_term))
+            workers.enter_context(run_worker("late"))
+            await wait_until_async(lambda: "the copy of worker 'standby' differs" in get_errors())
+            write_file(copy_path, columns)
+            await wait_until_async(lambda: leader.term.saved_state.retrains[retrain_id].is_finished)
+            model = leader.term.log.get_channel(Channel.PUBLISHED).decode_model()
+            task.cancel()
+    assert model.coverage == 1 and compute_model_gap(model, paths) <= 1e-8
