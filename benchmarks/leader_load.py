@@ -4,7 +4,7 @@ Light workers read no rows: loading takes `--load-seconds`, and a round `--round
 
     shared       the leader lists a directory of sparse Parquet files
     file-shards  each file is on two workers' disks, and the manifest has a shard and hashes for each file
-    site-shards  the same with one shard for each site, and without hashes
+    site-shards  the same with one shard for each site
 
     python -m benchmarks.leader_load --round-trip-ms 120 --layout file-shards --timeline
     python -m benchmarks.leader_load --round-trip-ms 120 --scripted --workers 5000 --files 20000 --retrains 2

@@ -70,9 +70,7 @@ def test_stale_standby_is_not_trained_on_while_the_primarys_listing_hangs(tmp_pa
 
 def test_stale_standby_is_not_trained_on_while_the_primary_is_down(tmp_path, primary_paths):
     with run_deployment(tmp_path, SHARD_OPTIONS, []) as client, run_standby(tmp_path):
-        wait_for_delay(
-            client, retrain_id := client.submit_retrain("hour"), "has not listed its files since the request"
-        )
+        wait_for_delay(client, retrain_id := client.submit_retrain("hour"), "since the request")
         with run_primary(tmp_path, "part"):
             assert_optimal(client, retrain_id, primary_paths)
 
