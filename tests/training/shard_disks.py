@@ -89,7 +89,7 @@ class DiskCluster(Simulation):
         super().__init__(should_verify=False)
         self._settings = settings | {"gate": False}
         self.writer, self.state, self.request = writer, ClusterState(cluster_id="cluster"), None
-        self.publication_count = self.follow_up_count = 0
+        self.publication_count = 0
 
     @property
     def retrain(self):
@@ -117,9 +117,8 @@ class DiskCluster(Simulation):
             options = {"sizes": sizes, "is_upper_bound": True, "is_listed": False, "timeout": timeout} | self._settings
             self.run_retrain(self.writer.final_files, faults=self.writer, standby_shards=STANDBY_SHARDS, **options)
             self.writer.round_events.clear()
-            if self.retrain.attempt.state != "published" or not self._has_new_files():
+            if self.retrain.attempt.state != "published" or not self.has_unsealed_files():
                 break
-            self.follow_up_count += 1
             self.execute_command(commands.StartFollowUp(self.retrain.id))
         self.writer.round_events.clear()
 
@@ -141,7 +140,7 @@ class DiskCluster(Simulation):
     def _is_finished(self):
         return self.retrain.is_finished
 
-    def _has_new_files(self):
+    def has_unsealed_files(self):
         [catalog] = self._catalogs
         return has_new_files(self._seal.listings[catalog.digest], self._list_shards()[catalog.snapshot])
 
@@ -184,7 +183,7 @@ class DiskCluster(Simulation):
                 self.execute_command(commands.AbandonAttempt(*self._attempt, str(error)))
                 return
             self.publication_count += 1
-            if not self._has_new_files():
+            if not self.has_unsealed_files():
                 self.check_model(model)
         total_row_count = sum(len(rows.labels) for rows in self.writer.final_files.values())
         assert model.row_count >= 0.9 * total_row_count or outcome is None, "a model has under 90% of the final rows"

@@ -74,7 +74,7 @@ def repair_disks(writer):
 
 
 def run_follow_up(cluster):
-    if cluster.published.model.coverage < 1:
+    if cluster.published.model.coverage < 1 or cluster.has_unsealed_files():
         cluster.execute_command(commands.StartFollowUp(cluster.retrain.id))
         cluster.run_attempt()
 
@@ -134,6 +134,8 @@ def test_every_hour_is_published_with_only_its_final_rows(seed):
 def test_follow_up_does_not_declare_lost_rows_complete():
     cluster = publish_first_hour()
     start_hour(cluster, 2, {SHARDS[5]: lose_file}, random.Random(1))
+    for round_count in (1, 2):
+        cluster.writer.round_events[round_count].append(cluster.list_disks)
     cluster.run_attempt()
     run_follow_up(cluster)
     assert cluster.published.model.coverage < 1
@@ -182,6 +184,7 @@ def start_retrain_with_lost_files(shards):
     cluster = DiskCluster(writer := Writer(0))
     start_hour(cluster, 1, {}, None)
     writer.round_events[1] += (partial(writer.disks[shard].pop, f"{shard}/1") for shard in shards)
+    writer.round_events[1].append(cluster.list_disks)
     cluster.run_attempt(timeout=60)
     return cluster
 

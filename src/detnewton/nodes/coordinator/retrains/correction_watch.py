@@ -4,6 +4,7 @@ import asyncio
 import time
 
 from detnewton.control.planning import Observations, list_correctable_retrains
+from detnewton.control.shard_seals import build_content_command
 from detnewton.control.state import FileSet, Retrain
 from detnewton.formats.shard_listings import has_new_files
 from detnewton.nodes.coordinator.inputs.listing import identify_files
@@ -74,7 +75,8 @@ async def _wait_for_correction(term: LeaderTerm, key: tuple[str, int], term_star
 async def _wait_for_new_shard_files(term: LeaderTerm, key: tuple[str, int]) -> bool:
     """Return whether designated workers have files that the attempt's seal lacks.
 
-    A source that is connected and lists nothing is asked again, because its disk may be in the middle of a rewrite.
+    They are asked again while a connected source lists nothing, because its disk may be in the middle of a rewrite, and
+    while a follow-up's seal is unpublished, because the shard without which it was abandoned may return.
     """
     while (retrain := _index_retrains(term).get(key)) and (seal := term.state.shard_seals.get(retrain.id)):
         if (listing := await term.lister.find_seal(term.state, retrain)) is None:
@@ -85,9 +87,13 @@ async def _wait_for_new_shard_files(term: LeaderTerm, key: tuple[str, int]) -> b
         if any(has_new_files(seal.listings.get(item.digest, {}), fresh[item.snapshot]) for item in catalogs):
             return True
         sealed, listed = seal.listings.get(catalogs[0].digest, {}), fresh[catalogs[0].snapshot]
-        if not any(
+        has_silent_source = any(
             shard not in listed and term.shard_lister.is_connected(item.worker) for shard, item in sealed.items()
-        ):
+        )
+        is_published = (
+            build_content_command(retrain.id, catalogs, seal).content_digest == retrain.attempt.content_digest
+        )
+        if is_published and not has_silent_source:
             return False
         await asyncio.sleep(
             max(STABLE_SECONDS, min(_PAUSE_FACTOR * (time.monotonic() - start_time), _MAX_PAUSE_SECONDS))
