@@ -72,6 +72,7 @@
 - [Sealing a snapshot once](sealed-manifest.md)
 - [Stating the time of a recurring name](stated-times.md)
 - [One authority for each shard's files](shard-registrations.md)
+- [Sealed shards and arrays of holders](holders.md), which replace those registrations
 - [Metadata that lists a directory's current files](table-metadata.md)
 - [Reading Delta Lake and Iceberg tables](table-logs.md)
 - [S3 settings come from the AWS SDK's configuration](s3-settings.md)

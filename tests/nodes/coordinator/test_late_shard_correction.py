@@ -44,10 +44,14 @@ async def test_correction_after_the_last_round_is_published(tmp_path, monkeypatc
     async def publish_snapshot():
         retrain_id = await submit_retrain()
         await wait_until_async(lambda: leader.term.saved_state.retrains[retrain_id].is_finished)
-        return get_row_count()
+        return await read_row_count()
 
-    def get_row_count():
-        return leader.term.log.get_channel(Channel.PUBLISHED).decode_model().row_count
+    async def read_row_count():
+        return (await leader.term.log.read_channel(Channel.PUBLISHED)).decode_model().row_count
+
+    def is_follow_up_finished():
+        [retrain] = leader.term.saved_state.retrains.values()
+        return retrain.is_finished and retrain.attempt.number > 1
 
     monkeypatch.setattr(MachineDriver, "build_commit", correct_files)
     with PortReservations() as ports:
@@ -62,8 +66,8 @@ async def test_correction_after_the_last_round_is_published(tmp_path, monkeypatc
                 if request_time == "after_publication":
                     row_count = await publish_snapshot()
                 elif request_time is None:  # The follow-up.
-                    await wait_until_async(lambda: get_row_count() == 1500)
-                    row_count = get_row_count()
+                    await wait_until_async(is_follow_up_finished)
+                    row_count = await read_row_count()
             task.cancel()
     assert is_corrected.is_set()
     assert row_count == 1500

@@ -4,9 +4,13 @@ import asyncio
 import signal
 from contextlib import ExitStack
 
+from msgspec.structs import replace
+
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.deployment import load_config
+from detnewton.control.commands import SubmitRetrain
 from detnewton.formats.settings import ManifestEntry
+from detnewton.nodes.coordinator.leadership.operations import submit_retrain
 from detnewton.nodes.coordinator.process import open_replica
 from detnewton.storage.log.entry import Channel
 from testing.commands import run_successfully
@@ -15,7 +19,7 @@ from testing.reference import compute_model_gap
 from testing.shards import build_columns
 from testing.snapshot_files import write_file, write_snapshot
 from testing.waiting import wait_until_async
-from tests.nodes.coordinator.idle_leader import submit_snapshot
+from tests.nodes.coordinator.idle_leader import build_request
 
 FILES = {f"part/{index}.parquet": build_columns(1000, seed=index) for index in range(3)}
 MANIFEST = [ManifestEntry(shard=name, row_count=3000, weight_sum=3000) for name in ("late", "part")]
@@ -50,7 +54,8 @@ async def test_seal_outlasts_its_worker_and_the_leader_and_rejects_a_changed_cop
             workers.enter_context(run_worker("standby"))
             with run_worker("part"):
                 await wait_until_async(lambda: leader.term and len(leader.hub.get_workers()) == 2)
-                retrain_id = await submit_snapshot(leader.term, None, "hour", manifest=MANIFEST, gate=False)
+                request = replace(build_request(leader.term.state, "hour", gate=False), manifest=MANIFEST)
+                retrain_id = await submit_retrain(leader.term, SubmitRetrain(request, ""))
                 await wait_until_async(lambda: count_stored_hashes() == len(FILES))
             columns = FILES["part/0.parquet"]
             write_file(copy_path, columns | {"x0": -columns["x0"]})
@@ -60,6 +65,6 @@ async def test_seal_outlasts_its_worker_and_the_leader_and_rejects_a_changed_cop
             await wait_until_async(lambda: "the copy of worker 'standby' differs" in get_errors())
             write_file(copy_path, columns)
             await wait_until_async(lambda: leader.term.saved_state.retrains[retrain_id].is_finished)
-            model = leader.term.log.get_channel(Channel.PUBLISHED).decode_model()
+            model = (await leader.term.log.read_channel(Channel.PUBLISHED)).decode_model()
             task.cancel()
     assert model.coverage == 1 and compute_model_gap(model, paths) <= 1e-8
