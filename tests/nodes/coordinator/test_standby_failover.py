@@ -13,8 +13,8 @@ from detnewton.formats.settings import ManifestEntry
 from detnewton.nodes.coordinator.leadership.operations import submit_retrain
 from detnewton.nodes.coordinator.process import open_replica
 from detnewton.storage.log.entry import Channel
-from testing.commands import run_successfully
-from testing.deployment import run_node
+from testing.commands import COMMAND, run_successfully
+from testing.processes import run_process
 from testing.reference import compute_model_gap
 from testing.shards import build_columns
 from testing.snapshot_files import write_file, write_snapshot
@@ -34,7 +34,7 @@ async def test_seal_outlasts_its_worker_and_the_leader_and_rejects_a_changed_cop
 
     def run_worker(name):
         options = "--config", config_path, "--name", name, "--data-directory", tmp_path / name
-        return run_node("worker", *options, stop_signal=signal.SIGKILL)
+        return run_process([*COMMAND, "worker", *options], signal.SIGKILL)
 
     def count_stored_hashes():
         seal = leader.term.saved_state.shard_seals.get(retrain_id)
