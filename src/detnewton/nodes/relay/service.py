@@ -35,6 +35,7 @@ from detnewton.security.tokens import TokenVerifier
 from detnewton.training.retrain.messages import (
     Acknowledgement,
     Assignment,
+    ListingReport,
     Rejection,
     RejectionReason,
     RoundRequest,
@@ -258,6 +259,9 @@ class Relay:
     def handle_message(self, message: WorkerMessage) -> list[Rejection]:
         if isinstance(message, Submission):
             return self._handle_submission(message)
+        if isinstance(message, ListingReport):
+            self.uplink.send_message(message)
+            return []
         is_urgent = not isinstance(message, WorkerProgress) or bool(message.failures)
         delay_seconds = _URGENT_DELAY_SECONDS if is_urgent else _PROGRESS_DELAY_SECONDS
         self._reports.append(message)

@@ -45,6 +45,7 @@ from detnewton.training.retrain.messages import (
     PATH_REASONS,
     Acknowledgement,
     Assignment,
+    ListingReport,
     ListingRequest,
     Rejection,
     RejectionReason,
@@ -200,6 +201,8 @@ class Uplink:
         """Empty until a hub announces that the set of replicas has changed."""
         self.links: list[Link] = []
         self.active_link: Link | None = None
+        self._listing_link: Link | None = None
+        """The one that delivered the last `ListingRequest`, which may precede any assignment."""
         self.link_changes = ChangeNotifier()
         self.puller = Puller()
         self.puller.on_check = self._report_downloads
@@ -230,6 +233,8 @@ class Uplink:
         Without a hub the message is dropped: the next assignment asks again.
         """
         link = self.active_link
+        if isinstance(message, ListingReport) and self._listing_link in self.links:
+            link = self._listing_link
         if is_repeat:
             others = [other for other in self.links if other is not link and self._reaches_leader(other)]
             link = min((other for other in others if not other.is_suspected), key=_get_rank, default=link)
@@ -271,6 +276,7 @@ class Uplink:
                     level = logging.WARNING if message.reason is RejectionReason.MALFORMED else logging.INFO
                     logger.log(level, "rejected by %s: %s %s", link.url, message.reason, message.detail)
                 case ListingRequest():
+                    self._listing_link = link
                     self._on_listing_request(message)
                 case EpochStarted():
                     link.epoch = message.epoch
