@@ -21,8 +21,9 @@ class ManifestSimulation(Simulation):
         catalog = super()._build_catalog(age, sizes if self._has_sizes else {}, is_upper_bound)
         for path in self._absent_paths & self._window[age].keys():
             del self._site_files[age, self._window[age][path].site][path]
-        catalog.shards[:] = [replace(s, files=None) if s.shard in self._absent_paths else s for s in catalog.shards]
-        return catalog
+        shards = [replace(s, files=None) if s.shard in self._absent_paths else s for s in catalog.shards]
+        header = {name: getattr(catalog, name) for name in ("digest", "site_digests", "change_digests")}
+        return type(catalog).from_shards(catalog.snapshot, shards, **header)
 
 
 def generate_window(snapshot_count=3):

@@ -22,7 +22,7 @@ from testing.waiting import wait_until_async
 from tests.nodes.coordinator.idle_leader import build_request
 
 FILES = {f"part/{index}.parquet": build_columns(1000, seed=index) for index in range(3)}
-MANIFEST = [ManifestEntry(shard=name, row_count=3000, weight_sum=3000) for name in ("late", "part")]
+MANIFEST = [ManifestEntry(shard=name, row_count=3000, weight_sum=3000.0) for name in ("late", "part")]
 
 
 async def test_seal_outlasts_its_worker_and_the_leader_and_rejects_a_changed_copy(tmp_path):

@@ -12,7 +12,7 @@ from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.training.retrain.messages import Submission
-from detnewton.training.scheduler.messages import Inventory
+from detnewton.training.scheduler.messages import FingerprintReport, Inventory
 from testing.shards import build_columns, write_columns, write_shards
 from testing.waiting import wait_until_async
 from tests.nodes.worker.leader import unpack_files
@@ -39,11 +39,15 @@ async def test_window_reads_only_its_new_snapshot(start_worker, tmp_path, reads)
     for newest in (2, 3, 4):
         hours = range(newest, newest - 3, -1)
         snapshots, window = [f"hour-{hour}" for hour in hours], [paths[hour] for hour in hours]
-        await run_retrain(leader, snapshots, window, [1, 0.5, 0.25], half_life=1)
+        await leader.assign_window(*snapshots, half_life=1)
+        await wait_until_async(lambda: leader.get_messages(FingerprintReport))
+        leader.allocate_files()
+        await leader.run_round(window, [1, 0.5, 0.25])
 
     assert list(reads.counts.values()) == [1] * 5
     assert sorted(leader.inventory.cached_keys) == sorted(task.key for task in leader.tasks if task.age > 0)
     repeated_byte_count = 4 * (pq.read_metadata(paths[4]).serialized_size + 8)  # Thrice to list, once to measure.
+    repeated_byte_count += paths[4].stat().st_size  # The file that states the columns is hashed, as it may be a copy.
     assert leader.get_messages(Submission)[-1].parts[0].read_byte_count == pytest.approx(
         paths[4].stat().st_size + repeated_byte_count, abs=16
     )

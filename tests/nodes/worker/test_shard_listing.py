@@ -26,11 +26,11 @@ def list_after_deletion(tmp_path, is_marked=True, snapshots=("hour",), change_di
     listing = storage.list_window(assignment, first)
     file_inventory = listing.snapshots["hour"].file_inventory
     assert file_inventory.is_marked
-    return [file.path for file in file_inventory.files], listing.repeated_snapshots
+    return file_inventory.list_paths()
 
 
 def test_emptied_shard_of_the_newest_snapshot_is_reported(tmp_path):
-    assert list_after_deletion(tmp_path) == ([], [])
+    assert list_after_deletion(tmp_path) == []
 
 
 @pytest.mark.parametrize(
@@ -39,5 +39,4 @@ def test_emptied_shard_of_the_newest_snapshot_is_reported(tmp_path):
     ids=["outage", "retention", "root"],
 )
 def test_other_listing_without_files_does_not_withdraw_loaded_rows(tmp_path, options):
-    expected = ["part/0.parquet"], ["hour"]
-    assert list_after_deletion(tmp_path, **options) == expected
+    assert list_after_deletion(tmp_path, **options) == ["part/0.parquet"]

@@ -154,11 +154,11 @@ async def test_copy_that_cannot_be_decoded_is_no_input_error(start_worker, tmp_p
 
 
 @pytest.mark.parametrize("features", [(), ("x0", "x1")])
-async def test_designated_worker_registers_and_trains_from_one_read(start_worker, tmp_path, features):
+async def test_designated_worker_hashes_and_trains_from_one_read(start_worker, tmp_path, features):
     (_, entry, hashes), leader = write_table(tmp_path), start_worker("part", is_private=True)
-    await leader.assign_window("hour", data_settings=DataSettings(features=features))
+    await leader.assign_window("hour", data_settings=DataSettings(features=features), worker_listed_snapshots=["hour"])
     assert (await wait_until_async(lambda: get_last_report(leader))).files == {entry.path: hashes.fingerprint}
-    allocate_parts(leader, entry, hashes._replace(block_list=""))
+    leader.allocate_files()
     assert await count_read_bytes(leader) < 1.03 * entry.byte_count
 
 

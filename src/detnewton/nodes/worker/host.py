@@ -39,6 +39,7 @@ from detnewton.objective.id_fields import plan_encoding
 from detnewton.optimizer.summaries.anchor import build_anchor
 from detnewton.optimizer.task import RoundTask, RowSource
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
+from detnewton.readers.errors import DataUnavailableError
 from detnewton.readers.stores.request_retries import is_process_throttled
 from detnewton.training.retrain.messages import Assignment, Columns, RoundRequest, WorkerIdentity
 from detnewton.training.scheduler.division import Division, choose_first_splits
@@ -261,6 +262,9 @@ class SplitHost:
     def _build_source(self, item: AllocatedSplit) -> SplitSource:
         """Return the source of an allocated split. None of its rows is used unless its files are the expected ones."""
         split, snapshot, digest = item.split, self._assignment.snapshots[item.age], item.fingerprint_digest
+        file_inventory = self.listing.snapshots[snapshot].file_inventory
+        if not (digest or file_inventory.reads_root or file_inventory.is_root_path or self._identity.is_designated):
+            raise DataUnavailableError(f"file {split.file.path} is a copy, and its task has no fingerprint_digest")
         find_files = self.listing.find_files if digest else self.listing.locate_source_files
         source = SplitSource(split, find_files(snapshot, split), snapshot, item.age, item.is_speculative)
         is_expected = bool(digest) or any(entry.fingerprint for entry in split.files)
