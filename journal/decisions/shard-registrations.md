@@ -1,5 +1,7 @@
 # One authority for each shard's files
 
+Replaced by [sealed shards](holders.md).
+
 ## Problem
 
 Without a root or a manifest's hashes, a shard's files were whatever the connected holders agreed on. So a snapshot's content depended on who
@@ -18,7 +20,7 @@ pause of 10 s, and a file outside the manifest went unnoticed after a slow listi
 ## A registration records its request
 
 Attempts, probes, follow-ups and failovers each had their own rule for a stored registration, and eight wrong answers came from them. Now
-`ShardRegistration.confirmed_revision` is compared with the retrain's `request_revision`, and nothing else tells them apart. The [manual](../../docs/manifests.md#registrations) has the rules.
+`ShardRegistration.confirmed_revision` is compared with the retrain's `request_revision`, and nothing else tells them apart. The [manual](../../docs/manifests.md#listings-of-designated-workers) has the rules.
 
 | Choice | Why |
 |---|---|

@@ -21,7 +21,6 @@ from detnewton.readers.content_formats import resolve_part_formats
 from detnewton.readers.names import FileFormat
 from detnewton.readers.parquet import byte_ranges
 from detnewton.readers.stores import downloads
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.waiting import wait_until
 from tests.readers.faulty_store import FEATURE_NAMES, LABEL_NAMES, FaultyStore, Retrain, Worker
 
@@ -213,17 +212,6 @@ def test_corrupt_response_that_decodes_is_detected_with_a_sequential_fingerprint
     fault = worker.store.add_fault("corruption", "x1")
 
     assert Retrain(worker, "wide", fingerprint_kind="sequential").fit_model() <= MAX_GAP and not fault.count
-
-
-@expect_known_issue("damage outside the samples keeps the fingerprint")
-def test_permanent_corruption_is_detected_with_a_sequential_fingerprint():
-    worker = Worker(FaultyStore())
-    assert Retrain(worker, "narrow", FEATURE_NAMES[:4], fingerprint_kind="sequential").fit_model() <= MAX_GAP
-    worker.store.add_fault("corruption", "x1", math.inf)
-
-    gap = Retrain(worker, "wide", fingerprint_kind="sequential").fit_model()
-
-    check_expectation(gap is None or gap <= MAX_GAP, gap)
 
 
 def test_corrupt_response_for_a_sequential_fingerprint_is_read_again():

@@ -53,7 +53,8 @@ async def start_worker(tmp_path):
     tasks = []
 
     def start(shard=None, memory_limit=10**9, preload=None, is_private=False):
-        storage = Storage(DataLocation(str(tmp_path)), WorkerIdentity("worker", "site", shard), "_SUCCESS", is_private)
+        identity = WorkerIdentity("worker", "site", shard, has_designation=True)
+        storage = Storage(DataLocation(str(tmp_path)), identity, "_SUCCESS", is_private)
         worker = WorkerService(storage, memory_limit, thread_count=2, preload=preload)
         tasks.append(asyncio.create_task(worker.run()))
         return ScriptedLeader(worker)

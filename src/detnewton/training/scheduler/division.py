@@ -46,22 +46,28 @@ class Division(NamedTuple):
 
     def build_splits(self, files: Iterable[FileEntry]) -> Iterator[Split]:
         """Those of `files` that can be packed are in path order, and have the same readers."""
-        pack, pack_byte_count, pack_limit = list[FileEntry](), 0, self.compute_pack_limit()
-        target = self.compute_target()
-        for file in files:
-            if 2 * file.byte_count > pack_limit:
-                part_count = 1 if file.byte_count < 1.5 * target else self._count_parts(file, target)
-                is_small = file.byte_count / part_count <= _MAX_UNEVEN_SHARE * self.share_byte_count
-                for part in range(part_count):
-                    yield Split(file, part, part_count, keeps_row_groups=is_small and part_count > 1)
-                continue
-            if pack_byte_count + file.byte_count > pack_limit or len(pack) == _MAX_PACKED_COUNT:
+        return self.build_group_splits([files])
+
+    def build_group_splits(self, groups: Iterable[Iterable[FileEntry]]) -> Iterator[Split]:
+        """Apply `build_splits` to each of `groups`."""
+        pack_limit, target = self.compute_pack_limit(), self.compute_target()
+        for files in groups:
+            pack: list[FileEntry] = []
+            pack_byte_count = 0
+            for file in files:
+                if 2 * file.byte_count > pack_limit:
+                    part_count = 1 if file.byte_count < 1.5 * target else self._count_parts(file, target)
+                    is_small = file.byte_count / part_count <= _MAX_UNEVEN_SHARE * self.share_byte_count
+                    for part in range(part_count):
+                        yield Split(file, part, part_count, keeps_row_groups=is_small and part_count > 1)
+                    continue
+                if pack_byte_count + file.byte_count > pack_limit or len(pack) == _MAX_PACKED_COUNT:
+                    yield Split(pack[0], packed_files=tuple(pack[1:]))
+                    pack, pack_byte_count = [], 0
+                pack.append(file)
+                pack_byte_count += file.byte_count
+            if pack:
                 yield Split(pack[0], packed_files=tuple(pack[1:]))
-                pack, pack_byte_count = [], 0
-            pack.append(file)
-            pack_byte_count += file.byte_count
-        if pack:
-            yield Split(pack[0], packed_files=tuple(pack[1:]))
 
     def _count_parts(self, file: FileEntry, target: float) -> int:
         """Each part decodes every row group that it overlaps, so one is cut only if it exceeds a worker's share."""

@@ -6,11 +6,10 @@ from detnewton.training.retrain.messages import ListingReport, ListingRequest
 from testing.shards import build_columns
 from testing.snapshot_files import write_snapshot
 from testing.waiting import wait_until_async
-from tests.network_faults.harness import network  # noqa: F401
 
 
 @pytest.mark.parametrize("has_relay", [False, True])
-async def test_listing_is_answered_without_an_assignment(network, tmp_path, has_relay):  # noqa: F811
+async def test_listing_is_answered_without_an_assignment(network, tmp_path, has_relay):
     write_snapshot(tmp_path / "disk", {"part/0.parquet": build_columns()})
     replica = await network.start_replica()
     relay_urls = [network.start_relay("relay", [replica.url])[0]] if has_relay else []

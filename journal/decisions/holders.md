@@ -1,0 +1,1 @@
+# Sealed shards and arrays of holders
