@@ -60,7 +60,8 @@ class Readers:
         """By a worker's site: the other sites whose files it may read."""
         self._volumes: dict[int, dict[Worker | str, Volume]] = {}
         """By age, then by worker or by site."""
-        self._split_volumes: list[tuple[Volume, ...]] = [()] * len(table)
+        self.split_volumes: list[tuple[Volume, ...]] = [()] * len(table)
+        """By split. Use `get_volumes`, unless the split is known to be in a volume."""
 
     def update_worker(self, worker: Worker) -> list[Volume]:
         """Take in the worker's new inventory. Return the volumes that are new."""
@@ -71,9 +72,9 @@ class Readers:
         return [volume for age in self._volumes if (volume := self._add_worker(worker, age))]
 
     def get_volumes(self, index: int) -> tuple[Volume, ...]:
-        if not self._split_volumes[index]:
+        if not self.split_volumes[index]:
             self._get_age_volumes(self.table.get_age(index))
-        return self._split_volumes[index]
+        return self.split_volumes[index]
 
     def list_worker_volumes(self, worker: Worker) -> list[Volume]:
         """Return those of its volumes that have queued splits, newest first. Those of other sites come last."""
@@ -224,7 +225,7 @@ class Readers:
         volumes, holding = self._volumes[age], worker.holdings[age]
         if old := volumes.pop(worker, None):
             for index in old.list_splits():
-                self._split_volumes[index] = tuple(v for v in self._split_volumes[index] if v is not old)
+                self.split_volumes[index] = tuple(v for v in self.split_volumes[index] if v is not old)
         sites = {worker.site, "", *self._remote_sites.get(worker.site, ())}
         for shared in (volumes[site] for site in sites if site in volumes):
             if (worker in shared.workers) != (holding.indices is None):
@@ -238,7 +239,7 @@ class Readers:
     def _add_volume(self, age: int, key: Worker | str, table_indices: np.ndarray, workers: list[Worker]) -> Volume:
         indices = table_indices + self.table.offsets[age]
         volume = self._volumes[age][key] = Volume(indices, workers, is_shared=isinstance(key, str))
-        split_volumes, added = self._split_volumes, (volume,)
+        split_volumes, added = self.split_volumes, (volume,)
         for index in volume.list_splits():
             split_volumes[index] += added
         return volume

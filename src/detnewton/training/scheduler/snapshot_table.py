@@ -139,7 +139,8 @@ class SnapshotTable:
     def match_files(self, files: FileTable, file_indices: np.ndarray) -> SplitMatch:
         """`files` must be those that the table was built from."""
         if self._file_index is None:
-            self._file_index = self._index_files(files)
+            self._index_stored_files(files)
+        assert self._file_index is not None
         starts, split_indices, file_counts = self._file_index
         if len(split_indices) == len(files):  # No file is divided.
             positions = file_indices
@@ -150,14 +151,19 @@ class SnapshotTable:
         indices, counts = np.unique(split_indices[positions], return_counts=True)
         return SplitMatch(indices, counts == file_counts[indices])
 
-    def _index_files(self, files: FileTable) -> _FileIndex:
-        splits = [record.split for record in self.records]
-        file_counts = np.array([1 + len(split.packed_files) if split else 0 for split in splits], np.intp)
-        file_indices = files.find_indices([file.path for split in splits if split for file in split.files])
+    def index_files(self, file_count: int, file_indices: np.ndarray, split_indices: np.ndarray) -> None:
+        """The two arrays have an item for each file of each split. `file_count` is that of the `FileTable`."""
         assert (file_indices >= 0).all(), f"the table of snapshot {self.snapshot!r} has a file that is not sealed"
-        order = file_indices.argsort(kind="stable")
-        starts = file_indices[order].searchsorted(np.arange(len(files) + 1))
-        return _FileIndex(starts, np.repeat(np.arange(len(splits)), file_counts)[order], file_counts)
+        order = np.lexsort([split_indices, file_indices])
+        starts = file_indices[order].searchsorted(np.arange(file_count + 1))
+        file_counts = np.bincount(split_indices, minlength=len(self.records))
+        self._file_index = _FileIndex(starts, split_indices[order], file_counts)
+
+    def _index_stored_files(self, files: FileTable) -> None:
+        splits = [record.split for record in self.records]
+        file_counts = [len(split.files) if split else 0 for split in splits]
+        file_indices = files.find_indices([file.path for split in splits if split for file in split.files])
+        self.index_files(len(files), file_indices, np.repeat(np.arange(len(splits)), file_counts))
 
     def set_records(self, records: dict[int, SplitRecord]) -> np.ndarray:
         """Return their `_describe_rows`. Each differs from the one that it replaces only in those values."""

@@ -3,7 +3,7 @@
 import heapq
 import math
 from collections import deque
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from functools import cache
 from itertools import islice
 from statistics import median
@@ -33,7 +33,7 @@ class WorkQueue:
         """They are dealt so that each worker gets a cross-section of the paths, and all workers start with one.
 
         First come those without a second copy, and those of twice the median size or a quarter of a worker's share.
-        Splits with several copies stay in path order, in which `_rank_backlog` balances their readers.
+        Splits with several copies stay in path order, in which `_sort_by_backlog` balances their readers.
         """
         single, replicated = list[int](), list[int]()
         for index in sorted(indices):
@@ -172,15 +172,19 @@ class _Deal:
         for volume in self._volumes[worker]:
             candidates: Iterable[int] = islice(reversed(volume.queue), _CANDIDATE_COUNT)
             if not volume.is_shared:
-                candidates = sorted(candidates, key=self._rank_backlog, reverse=True)
+                candidates = self._sort_by_backlog(list(candidates))
             for index in candidates:
                 if self._may_take(worker, index):
                     return index
         return None
 
-    def _rank_backlog(self, index: int) -> float:
-        volumes = self._readers.get_volumes(index)
-        return len(volumes[0].queue) + len(volumes[-1].queue) if len(volumes) > 1 else math.inf
+    def _sort_by_backlog(self, indices: list[int]) -> Iterator[int]:
+        """The first one is nearly always taken, so the others are sorted only on demand."""
+        copies = map(self._readers.split_volumes.__getitem__, indices)
+        backlogs = [len(item[0].queue) + len(item[-1].queue) if len(item) > 1 else math.inf for item in copies]
+        if backlogs:
+            yield indices[backlogs.index(max(backlogs))]
+            yield from map(indices.__getitem__, sorted(range(len(indices)), key=backlogs.__getitem__, reverse=True)[1:])
 
     def _may_take(self, worker: Worker, index: int) -> bool:
         """A worker that has failed the split, is slow, leaving or full yields to a responsive reader that is not."""
