@@ -12,7 +12,7 @@ from detnewton.control.documents import StateDecoder, encode_changes
 from detnewton.control.errors import LowerCoverageError
 from detnewton.control.order import parse_snapshot
 from detnewton.control.planning import Observations, apply_plan
-from detnewton.control.shard_seals import build_content_command, build_seal
+from detnewton.control.shard_seals import build_content_command, build_seal, find_previous_seal
 from detnewton.control.state import ClusterState, FileSet, TrainingRequest
 from detnewton.control.transitions import apply_command
 from detnewton.formats.settings import TrainingSettings
@@ -145,7 +145,7 @@ class DiskCluster(Simulation):
         return has_new_files(self._seal.listings[catalog.digest], self._list_shards()[catalog.snapshot])
 
     def _seal_shards(self, is_first=False):
-        stored = self.state.shard_seals.get(self.retrain.id)
+        stored = find_previous_seal(self.state, self.retrain.id, self._catalogs[0])
         self._save_seal(build_seal(self.retrain, self._catalogs, stored, self._list_shards()))
 
     def _save_seal(self, seal):

@@ -4,7 +4,7 @@ from testing.known_issues import check_expectation, expect_known_issue
 from tests.training.private_disks import CURRENT, FIRST, LATER_REQUEST, PrivateDiskRetrain
 
 
-@expect_known_issue("the listing equals that after a deliberate deletion")
+@expect_known_issue("without a standby, the listing equals that after a deliberate deletion")
 def test_request_does_not_take_a_half_refilled_disk_for_the_whole_shard():
     first = PrivateDiskRetrain()
     first.set_files("s", CURRENT)

@@ -159,6 +159,23 @@ def test_disk_in_the_middle_of_a_refill_does_not_define_a_shorter_shard():
     assert retrain.get_readers() == build_readers("s", "standby")
 
 
+@pytest.mark.parametrize("repair", [("s", CURRENT), ("standby", FIRST)], ids=["restored", "deleted"])
+def test_request_does_not_accept_a_shorter_shard_while_a_standby_has_the_absent_file(repair):
+    retrain = PrivateDiskRetrain(seal_shard().stored, context=LATER_REQUEST, disks={"s": FIRST, "standby": CURRENT})
+    assert retrain.get_readers(30) == {"s/new-0": []} and "delete that copy too" in retrain.get_error()
+    retrain.set_files(*repair)
+    assert retrain.get_readers() == {path: ["s", "standby"] for path in repair[1]}
+
+
+def test_file_that_keeps_its_name_size_and_time_in_another_shard_has_moved():
+    retrain, large_files = seal_shard(), LARGE | {"large/new-1": CURRENT["s/new-1"]}
+    retrain.set_files("s", FIRST)
+    retrain.set_files("large", large_files)
+    assert retrain.get_readers(4, prefix="") == {path: ["large"] for path in large_files} | {
+        "s/new-0": ["s", "standby"]
+    }
+
+
 def test_deleted_file_has_no_reader_once_a_late_shard_is_sealed():
     """Its rows may have moved to that shard."""
     retrain = seal_shard(large_files=None, is_large_exact=False)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from detnewton.control.commands import RecordContent
 from detnewton.control.draft import StateDraft
-from detnewton.control.state import Origin, Retrain
+from detnewton.control.state import ClusterState, Origin, Retrain
 from detnewton.formats.content_digests import compute_content_digest, list_worker_files
 from detnewton.formats.shard_listings import (
     ShardListings,
@@ -22,6 +22,15 @@ from detnewton.formats.splits import FileEntry
 def is_seal_current(seal: ShardSeal, retrain: Retrain) -> bool:
     """Return whether `seal` was made for the retrain's attempt, and after its last request."""
     return seal.attempt_number == retrain.attempt.number and seal.request_revision >= retrain.request_revision
+
+
+def find_previous_seal(state: ClusterState, retrain_id: str, catalog: SnapshotManifest) -> ShardSeal | None:
+    """Return the retrain's own seal, or else the latest one of the same snapshot as that of an earlier request."""
+    if own := state.shard_seals.get(retrain_id):
+        return own
+    seals = (seal for seal in state.shard_seals.values() if catalog.digest in seal.listings)
+    latest = max(seals, key=lambda seal: seal.request_revision, default=None)
+    return latest and replace(latest, request_revision=-1)
 
 
 def build_seal(

@@ -22,6 +22,8 @@ class ShardListing(msgspec.Struct, frozen=True, array_like=True):
     """By path: the content hashes that `worker` has reported so far. They verify the copies of standbys."""
     is_outdated: bool = False
     """The rows may have changed or moved since, so the shard is missing data. `files` only reveal later losses."""
+    released_paths: tuple[str, ...] = ()
+    """Files of an earlier request's listing that are absent, and were not replaced. The disk may be in mid-refill."""
 
     @property
     def is_complete(self) -> bool:
@@ -75,9 +77,17 @@ def merge_listings(sealed: ShardListings, fresh: ShardListings, has_exact_sizes:
     if not has_new_files(sealed, fresh):
         return dict(sealed)
     merged = dict(sealed) if has_exact_sizes else outdate_listings(sealed)
+    sealed_files = {file for listing in sealed.values() for file in listing.files}
+    added_files = {_identify_moved(file) for item in fresh.values() for file in item.files if file not in sealed_files}
     for shard, listing in fresh.items():
         if (old := sealed.get(shard)) is not None:
-            merged[shard] = _add_lost_files(old, _keep_fingerprints(old, listing))
+            absent_files = _list_absent_files(old, listing)
+            lost_files = [
+                replace(file, version="", change_time_ns=0)
+                for file in absent_files
+                if _identify_moved(file) not in added_files
+            ]
+            merged[shard] = replace(_continue_listing(old, listing), files=sorted(listing.files + lost_files))
         elif listing.files:
             merged[shard] = listing
     return merged
@@ -87,26 +97,40 @@ def replace_listings(sealed: ShardListings, fresh: ShardListings) -> dict[str, S
     """Return the listings for an operator's new request, which accepts fewer files and inherits no shard."""
     listings = outdate_listings({shard: listing for shard, listing in sealed.items() if shard not in fresh})
     for shard, listing in fresh.items():
-        if listing.files:
-            listings[shard] = _keep_fingerprints(sealed[shard], listing) if shard in sealed else listing
+        if (old := sealed.get(shard)) is None or not listing.files:
+            listings |= {shard: listing} if listing.files else {}
+            continue
+        continued = _continue_listing(old, listing)
+        paths = {*continued.released_paths, *(file.path for file in _list_absent_files(old, listing))}
+        listings[shard] = replace(continued, released_paths=tuple(sorted(paths)))
     return listings
 
 
-def _keep_fingerprints(old: ShardListing, new: ShardListing) -> ShardListing:
-    """Return `new` with the content hashes of the file versions that it shares with `old`."""
+def _continue_listing(old: ShardListing, new: ShardListing) -> ShardListing:
+    """Return `new` with the content hashes and the `released_paths` of `old` that still apply."""
     shared_files = set(old.files).intersection(new.files) if old.worker == new.worker else ()
-    paths = sorted(file.path for file in shared_files if file.path in old.fingerprints)
-    return replace(new, fingerprints={path: old.fingerprints[path] for path in paths})
+    hashed_paths = sorted(file.path for file in shared_files if file.path in old.fingerprints)
+    paths = {file.path for file in new.files}
+    is_replaced = not paths.issubset({*old.released_paths, *(file.path for file in old.files)})
+    return replace(
+        new,
+        fingerprints={path: old.fingerprints[path] for path in hashed_paths},
+        released_paths=() if is_replaced else tuple(path for path in old.released_paths if path not in paths),
+    )
 
 
-def _add_lost_files(old: ShardListing, new: ShardListing) -> ShardListing:
-    """A new path or a larger file replaces the shard, as a compaction does. Without one, a refill may be under way."""
+def _list_absent_files(old: ShardListing, new: ShardListing) -> list[FileEntry]:
+    """Return the files of `old` that `new` lacks, unless it has a new path or a larger file, as after a compaction."""
     old_byte_counts = {file.path: file.byte_count for file in old.files}
     if any(file.byte_count > old_byte_counts.get(file.path, -1) for file in new.files):
-        return new
+        return []
     paths = {file.path for file in new.files}
-    lost_files = [replace(file, version="", change_time_ns=0) for file in old.files if file.path not in paths]
-    return replace(new, files=sorted([*new.files, *lost_files]))
+    return [file for file in old.files if file.path not in paths]
+
+
+def _identify_moved(file: FileEntry) -> tuple[str, int, str]:
+    """Return what a file keeps if it is moved to another shard: its name, its size and its modification time."""
+    return file.path.rpartition("/")[2], file.byte_count, file.version
 
 
 def list_shard_names(site: str, shard: str | None) -> tuple[str, ...]:

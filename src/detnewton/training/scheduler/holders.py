@@ -73,7 +73,8 @@ class Holders:
         """The copies that have no hash yet."""
         self._newly_hashed_indices: list[int] = []
         self._blocked_shards: dict[Worker, dict[int, str]] = {}
-        """By designated worker and shard index: why no copy is used, if it shows the manifest to be outdated."""
+        """By worker and shard index: why no file is used, if that worker shows the sealed files to be too few."""
+        self._released_paths = {path for listing in listings.values() for path in listing.released_paths}
         self._resized_indices: set[int] = set()
         """The root's files whose size contradicts their hash, and of which a worker has a copy of the right size."""
         for listing in listings.values():
@@ -218,13 +219,22 @@ class Holders:
         return disk
 
     def _update_blocked_shards(self, worker: Worker) -> None:
-        """A designated worker with the marker, all of a producer's files and another one may have the newer shard."""
+        """A designated worker with the marker, all of a producer's files and another one may have the newer shard.
+
+        A standby with a released file suggests that the designated worker's disk is being refilled.
+        """
         disk, files, causes = self._disks.get(worker), self.files, {}
         if disk and worker.is_designated and disk.inventory.is_marked:
             for shard_index, path in disk.extra_paths.items():
                 has_all_files = len(disk.indices) == files.file_counts[shard_index]
                 if files.shard_sources[shard_index] == Source.PRODUCER and has_all_files:
                     causes[shard_index] = _describe_extra_file(worker, path)
+        if disk and worker.is_standby and (paths := self._released_paths.intersection(disk.inventory.list_paths())):
+            cause = (
+                f"file {min(paths)} was deleted from the disk of its designated worker, but standby {worker.name!r} "
+                "has it: restore it, or to train without it, delete that copy too"
+            )
+            causes = {index: cause for index in disk.extra_paths if index in files.source_workers}
         if causes != self._blocked_shards.get(worker, {}):
             self._blocked_shards = {w: item for w, item in (self._blocked_shards | {worker: causes}).items() if item}
             self._changed_workers.update(self._disks)
@@ -238,7 +248,7 @@ class Holders:
         }
         if self._is_source_worker(worker):
             self._check_source_files(worker, disk, holding)
-            has_new_files = holding.has_unusable_files
+            has_new_files = int(disk.is_sealed_version.sum()) < inventory.file_count
         else:
             is_root = inventory.is_root_path and len(disk.indices) == inventory.file_count
             if not (is_root and disk.is_sealed_version.all() and (files.sources[disk.indices] == Source.ROOT).all()):
@@ -251,16 +261,15 @@ class Holders:
         return holding
 
     def _check_source_files(self, worker: Worker, disk: _Disk, holding: Holding) -> None:
-        holding.indices = disk.indices[disk.is_sealed_version]
+        self._reject_excluded_shards(worker, disk, holding)
+        holding.indices = _remove_indices(disk.indices[disk.is_sealed_version], holding.rejections)
         for index in disk.indices[~disk.is_sealed_version].tolist():
             path = self.files.entries[index].path
             holding.reject_file(index, f"file {path} has changed on the disk of its designated worker {worker.name!r}")
 
     def _check_copies(self, worker: Worker, disk: _Disk, holding: Holding) -> None:
         files, holding.is_source = self.files, False
-        for shard_index, cause in self._list_excluded_shards(worker, disk).items():
-            for index in disk.indices[files.shard_indices[disk.indices] == shard_index].tolist():
-                holding.reject_file(index, cause)
+        self._reject_excluded_shards(worker, disk, holding)
         for index in disk.indices[disk.byte_counts != files.copy_byte_counts[disk.indices]].tolist():
             holding.reject_file(index, self._describe_difference(worker, index))
         indices = _remove_indices(disk.indices, holding.rejections)
@@ -274,7 +283,7 @@ class Holders:
         is_resized = files.byte_counts[holding.indices] != files.copy_byte_counts[holding.indices]
         self._resized_indices.update(holding.indices[is_resized].tolist())
 
-    def _list_excluded_shards(self, worker: Worker, disk: _Disk) -> dict[int, str]:
+    def _reject_excluded_shards(self, worker: Worker, disk: _Disk, holding: Holding) -> None:
         """A worker with a file that a producer's shard lacks is not used for it, so that no row is silently omitted."""
         causes = {
             shard_index: _describe_extra_file(worker, path)
@@ -283,7 +292,9 @@ class Holders:
         }
         for blocked in self._blocked_shards.values():
             causes = blocked | causes
-        return causes
+        for shard_index, cause in causes.items():
+            for index in disk.indices[self.files.shard_indices[disk.indices] == shard_index].tolist():
+                holding.reject_file(index, cause)
 
     def _set_aside_unhashed_copies(self, worker: Worker, indices: np.ndarray, holding: Holding) -> np.ndarray:
         """Return those of `indices` that have a hash."""

@@ -7,7 +7,14 @@ from collections.abc import Iterable, Mapping, Sequence
 from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.concurrency.tasks import wait_for_event
 from detnewton.control.commands import RecordContent
-from detnewton.control.shard_seals import add_hashes, build_content_command, build_seal, has_same_files, is_seal_current
+from detnewton.control.shard_seals import (
+    add_hashes,
+    build_content_command,
+    build_seal,
+    find_previous_seal,
+    has_same_files,
+    is_seal_current,
+)
 from detnewton.control.state import Retrain
 from detnewton.formats.shard_listings import ShardListings, ShardSeal
 from detnewton.formats.snapshot_manifest import SnapshotManifest
@@ -48,7 +55,7 @@ class ShardWatcher:
     async def wait_for_listings(self, catalogs: Sequence[SnapshotManifest]) -> Mapping[str, ShardListings]:
         """Return `RetrainStart.shard_listings`. An attempt that has been sealed before lists nothing."""
         if any(catalog.worker_shards for catalog in catalogs):
-            self._catalogs, stored = catalogs, self._term.state.shard_seals.get(self._retrain.id)
+            self._catalogs, stored = catalogs, find_previous_seal(self._term.state, self._retrain.id, catalogs[0])
             if stored and is_seal_current(stored, self._get_retrain()):
                 self._seal = stored
             else:
