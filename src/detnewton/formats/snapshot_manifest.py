@@ -200,9 +200,6 @@ class SnapshotManifest(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict
             shards.append(shard)
         return shards
 
-    @cached_property
-    def shards_by_name(self) -> dict[str, ShardExpectation]:
-        return dict(zip(self.shard_columns.names, self.shards, strict=True))
 
     @cached_property
     def has_sequential_fingerprints(self) -> bool:

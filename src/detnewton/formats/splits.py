@@ -191,6 +191,5 @@ class ShardExpectation(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """Of the whole shard, from a manifest or from the configuration."""
     is_upper_bound: bool = True
     """False if `size` is exact. The loaded rows must then add up to it."""
-    fingerprint: str = ""
     file_fingerprints: dict[str, str] | None = None
     """The manifest's, by `FileEntry.path`."""

@@ -295,6 +295,10 @@ class RetrainRunner:
         while self._is_current() and self._error is None and self._observe_change() is None:
             await asyncio.sleep(self._driver.timer_seconds)
 
+    async def _wait_for_end(self) -> None:
+        while self._is_current() and self._error is None:
+            await asyncio.sleep(self._driver.timer_seconds)
+
     async def _confirm_files(self, files: FileWatcher, missing_names: list[str]) -> bool:
         """Return whether the seal still holds, apart from missing files. False if interrupted."""
         names = set(missing_names)
@@ -343,7 +347,7 @@ class RetrainRunner:
         await self._term.execute_command(command)
 
     async def _commit_round(self, decision: CloseRound, files: FileWatcher) -> bool:
-        """Return True once the closed round is saved or discarded, and False if that is interrupted.
+        """Return True once the closed round is saved, and False if that is interrupted.
 
         A round with an outcome waits for any reseal that is under way.
         """
