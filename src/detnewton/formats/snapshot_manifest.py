@@ -200,7 +200,6 @@ class SnapshotManifest(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict
             shards.append(shard)
         return shards
 
-
     @cached_property
     def has_sequential_fingerprints(self) -> bool:
         return any(map(is_sequential, {fingerprint[:1] for fingerprint in self.file_columns.fingerprints}))

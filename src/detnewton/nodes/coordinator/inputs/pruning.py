@@ -62,7 +62,7 @@ def _select_shards(
         if entry.is_named:
             return can_match_directory(entry.path.rpartition("/")[0])
         path = f"{snapshot.snapshot}/{entry.path}".rstrip("/")
-        if shard.fingerprint or shard.file_fingerprints or not shard.is_upper_bound:  # A manifest describes all of it.
+        if shard.file_fingerprints or not shard.is_upper_bound:  # A manifest describes all of it.
             path = f"{snapshot.snapshot}/{shard.shard}/" if entry.path.startswith(f"{shard.shard}/") else path
         return can_match_directory(path.rpartition("/")[0])
 
