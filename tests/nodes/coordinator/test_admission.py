@@ -169,7 +169,7 @@ async def test_generated_limits_and_delays_never_suspend_the_earliest_running_re
 
 
 async def test_runner_leaves_the_workers_until_another_retrain_has_ended(deployment, monkeypatch):
-    async def run_machine(_driver, _machine_type, start, _files):
+    async def run_machine(_driver, _machine_type, start, _files, _shards):
         machine_ids.append(start.retrain_id)
         try:
             await asyncio.Event().wait()

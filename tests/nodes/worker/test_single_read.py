@@ -22,7 +22,7 @@ from detnewton.training.scheduler.messages import FingerprintReport
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.shards import build_columns
 from testing.waiting import wait_until_async
-from tests.nodes.worker.leader import get_last_shards
+from tests.nodes.worker.leader import get_last_report, unpack_files
 
 ROW_GROUP_SIZE, ROW_GROUP_COUNT = 32_768, 4
 FEATURE_COUNT = 20
@@ -43,9 +43,7 @@ def write_table(root, suffix="parquet"):
 
 
 async def assign_listed_snapshot(leader, **fields):
-    inventory = await leader.assign_window(
-        "hour", expected_fingerprint_snapshots=["hour"], needs_feature_names=False, **fields
-    )
+    inventory = await leader.assign_window("hour", needs_feature_names=False, **fields)
     leader.feature_names = sorted(f"x{index}" for index in range(FEATURE_COUNT))
     return inventory
 
@@ -108,7 +106,7 @@ async def test_changed_bit_fails_the_split_that_reads_it(start_worker, tmp_path,
     path, _, hashes = write_table(tmp_path)
     invert_bit(path, path.stat().st_size * 5 // 8)
     leader = start_worker(is_private=is_copy)
-    [entry] = (await assign_listed_snapshot(leader)).file_inventories[0].files
+    [entry] = unpack_files((await assign_listed_snapshot(leader)).file_inventories[0])
     allocate_parts(leader, entry, hashes, [1], ROW_GROUP_COUNT, is_copy)
     assert await count_read_bytes(leader) < 0.27 * entry.byte_count
 
@@ -118,7 +116,7 @@ async def test_changed_bit_fails_the_split_that_reads_it(start_worker, tmp_path,
     failure = (await wait_until_async(leader.collect_failures))[2]
     assert (failure.size, failure.is_input_error, leader.get_answers()) == (SplitSize(), not is_copy, [])
     if is_copy:
-        assert (await wait_until_async(lambda: get_last_shards(leader)))["part"].files[path.name] != hashes.fingerprint
+        assert (await wait_until_async(lambda: get_last_report(leader))).files[path.name] != hashes.fingerprint
 
 
 @pytest.mark.parametrize("task", [None, b""], ids=["load", "profile"])
@@ -156,11 +154,11 @@ async def test_copy_that_cannot_be_decoded_is_no_input_error(start_worker, tmp_p
 
 
 @pytest.mark.parametrize("features", [(), ("x0", "x1")])
-async def test_designated_worker_registers_and_trains_from_one_read(start_worker, tmp_path, features):
+async def test_designated_worker_hashes_and_trains_from_one_read(start_worker, tmp_path, features):
     (_, entry, hashes), leader = write_table(tmp_path), start_worker("part", is_private=True)
-    await leader.assign_window("hour", data_settings=DataSettings(features=features))
-    assert (await wait_until_async(lambda: get_last_shards(leader)))["part"].files == {entry.path: hashes.fingerprint}
-    allocate_parts(leader, entry, hashes._replace(block_list=""))
+    await leader.assign_window("hour", data_settings=DataSettings(features=features), worker_listed_snapshots=["hour"])
+    assert (await wait_until_async(lambda: get_last_report(leader))).files == {entry.path: hashes.fingerprint}
+    leader.allocate_files()
     assert await count_read_bytes(leader) < 1.03 * entry.byte_count
 
 
@@ -170,10 +168,8 @@ async def test_preloaded_rows_are_verified_when_they_are_allocated(start_worker,
     (path, entry, hashes), leader = write_table(tmp_path), start_worker("part", is_private=True)
     if is_stale:
         invert_bit(path, 1000)
-    await leader.assign_window(
-        "hour", data_settings=DataSettings(features=features), expected_fingerprint_snapshots=["hour"]
-    )
-    report = (await wait_until_async(lambda: get_last_shards(leader)))["part"]
+    await leader.assign_window("hour", data_settings=DataSettings(features=features))
+    report = await wait_until_async(lambda: get_last_report(leader))
     assert (report.files, report.footers) == ({}, {entry.path: hashes.block_list.split()[-1]})
     await wait_until_async(lambda: not leader.worker._slots[""].host.list_preloading_files())
 
@@ -191,14 +187,14 @@ async def test_preloaded_rows_are_verified_when_they_are_allocated(start_worker,
 async def test_second_model_does_not_repeat_a_preload_and_takes_its_verified_tiles(start_worker, tmp_path, monkeypatch):
     monkeypatch.setattr(fingerprint, "_BLOCK_BYTES", 2**16)
     (_, entry, hashes), leader = write_table(tmp_path), start_worker("part", is_private=True)
-    await leader.assign_window("hour", slot="first", expected_fingerprint_snapshots=["hour"])
+    await leader.assign_window("hour", slot="first")
     host = leader.worker._slots["first"].host
     await wait_until_async(lambda: not host.list_preloading_files())
     allocate_parts(leader, entry, hashes)
     await count_read_bytes(leader)
 
     settings = DataSettings(features=("x1*",))
-    await leader.assign_window("hour", slot="second", expected_fingerprint_snapshots=["hour"], data_settings=settings)
+    await leader.assign_window("hour", slot="second", data_settings=settings)
     allocate_parts(leader, entry, hashes)
     await count_read_bytes(leader)
 
