@@ -79,7 +79,7 @@ class WorkerLinks:
         self._history.record_submission(source, message)
 
     def forward_offer(self, link, encoded, offer):
-        """`hold_messages` sees an offer as its submission. That is unknown until some receiver has pulled it."""
+        """`hold_messages` sees an offer as its submission or, if no chunk flows without the offer, as a summary."""
         payload_id, push_generation = offer["offer"]
         key = link.source, tuple(payload_id)
         deliver = partial(self.deliver_submission, link, encoded, offer["tag"])
@@ -88,7 +88,7 @@ class WorkerLinks:
         elif push_generation is not None and self._hold_predicates:
             self._waiting_offers[key].append((link, encoded, offer))
         else:
-            deliver()
+            self.deliver_message(link.source, _summarize_submission(offer, link), deliver)
 
     @contextlib.contextmanager
     def hold_messages(self, predicate):
@@ -239,6 +239,17 @@ class _Link:
                         self._assignments[message["slot"]] = message
                     self._history.record_received(self.source, message, self._assignments[message.get("slot")])
                 self._write_downstream(frame)
+
+
+def _summarize_submission(offer, link):
+    """Return the fields of the offered submission that the offer states."""
+    return {
+        "type": "Submission",
+        "tag": offer["tag"],
+        "contributions": [[worker, part_number] for worker, part_number, _, _ in offer["parts"]],
+        "parts": [[splits, is_speculative] for _, _, splits, is_speculative in offer["parts"]],
+        "link": link,
+    }
 
 
 def _split_batch(payload):
