@@ -42,6 +42,7 @@ def name_server(monkeypatch):
     server = NameServer(f"{secrets.token_hex(4)}.invalid")
     monkeypatch.setattr(socket, "getaddrinfo", server.getaddrinfo)
     monkeypatch.setattr(addresses, "_last_addresses", {})
+    monkeypatch.setattr(addresses, "_lookups", {})  # An earlier test's failing lookup may be unfinished.
     yield server
     server.is_answering.set()
 
