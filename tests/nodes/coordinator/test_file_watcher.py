@@ -72,6 +72,12 @@ def raise_outage():
     raise DataUnavailableError("injected outage")
 
 
+async def wait_for_reseal(leader):
+    """Return once a listing that has started after this call has been evaluated. The watcher must be stalled."""
+    listing_count = leader.listed_snapshots.count("hour-2")
+    await wait_until_async(lambda: leader.listed_snapshots.count("hour-2") >= listing_count + 3)
+
+
 async def test_submission_lists_only_the_new_snapshot_and_a_reseal_finds_a_stale_catalog(leader, tmp_path, monkeypatch):
     monkeypatch.setattr(window, "MIN_CACHED_FILE_COUNT", 1)
     await leader.submit_retrain()
@@ -144,6 +150,7 @@ async def test_outage_delays_only_a_required_reseal(leader):
         watcher.suggest_reseal()
         assert await watcher.wait_until_sealed()
         watcher.require_reseal()
+        await wait_for_reseal(leader)
         assert not watcher.is_sealed()
         leader.after_listing = lambda: None
         assert await watcher.wait_until_sealed()
@@ -158,6 +165,7 @@ async def test_deleted_file_blocks_only_a_model_that_includes_it(leader, tmp_pat
         assert await watcher.wait_until_sealed(lambda entry: entry.shard == "a")
         (tmp_path / "hour-2/a.parquet").write_text("other rows")
         watcher.require_reseal()
+        await wait_for_reseal(leader)
         assert not watcher.is_sealed(lambda entry: entry.shard == "a")
 
 
