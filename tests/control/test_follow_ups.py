@@ -187,6 +187,12 @@ def test_correction_after_a_publication_starts_a_follow_up_until_the_requests_de
     assert not observe_correction(world, retrain_id, digest="corrected again")
 
 
+def test_imported_attempt_without_a_digest_gets_no_follow_up():
+    world = StorageWorld()
+    world.listings = {"hour-2": replace(world.set_files("hour-2"), digest="", window_keys={})}
+    assert not observe_correction(world, world.run_retrain("hour-2"), snapshot_key="hour-2/original")
+
+
 def test_retrain_that_has_missed_its_deadline_gets_one_follow_up_for_a_correction():
     world = StorageWorld()
     retrain_id = world.submit("hour-2")

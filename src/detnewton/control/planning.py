@@ -99,7 +99,8 @@ def list_correctable_retrains(state: ClusterState, config: DeploymentConfig, now
     """Return the retrains that get a follow-up if their files have changed; at most one for each model.
 
     The first follow-up has a deadline of its own. Further ones share the request's, so that endless rewrites end.
-    A table's version and a request's named files are not listed again.
+    A table's version and a request's named files are not listed again. Nor are the files of an attempt that was
+    imported from a release before 0.5.0: it has no digest, and may have no `window_keys`, to compare a listing with.
     """
     retrains = []
     for _, retrain in _list_served_retrains(state):
@@ -107,7 +108,7 @@ def list_correctable_retrains(state: ClusterState, config: DeploymentConfig, now
         assert attempt.files is not None
         start_time = retrain.requested_at if attempt.origin is Origin.RETURNED_DATA else attempt.finished_at or 0.0
         is_declared = attempt.files.table_version or retrain.request.files
-        if not is_declared and now < start_time + config.timing.deadline_seconds:
+        if attempt.files.digest and not is_declared and now < start_time + config.timing.deadline_seconds:
             retrains.append(retrain)
     return retrains
 
