@@ -1,5 +1,7 @@
 """The page decoder on lists and Spark ML vectors, against what was written and against Arrow."""
 
+import io
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -7,10 +9,13 @@ import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 from detnewton.errors import InputError
-from detnewton.formats.settings import DataSettings
+from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.loading.chunk_loader import ChunkLoader
 from detnewton.model.encoding import Encoding, InputColumn
+from detnewton.numerics.tile_memory import TileMemory
 from detnewton.readers import vector_columns
+from detnewton.readers.parquet.vectors import decode_vectors
+from detnewton.readers.tables import open_stored_table
 from testing.loading import load_shard
 from testing.parquet_pages import LAYOUTS
 from testing.vector_pages import SPARK_FIELDS, VECTOR_KINDS, build_vectors, decode_matrix, read_matrix_with_arrow
@@ -102,7 +107,7 @@ def test_loaded_rows_do_not_depend_on_the_decoder(tmp_path, monkeypatch, kind, h
 def test_vectors_are_decoded_once_for_the_label_the_filter_and_the_features(tmp_path, monkeypatch):
     matrix = np.column_stack([np.arange(3000) % 2, np.arange(3000) % 3, np.arange(3000)]).astype(float)
     pq.write_table(pa.table({"x": matrix.tolist()}), tmp_path / "shard.parquet")
-    decoded_rows, decode_vectors = [], vector_columns.decode_vectors
+    decoded_rows = []
 
     def record_rows(*arguments):
         decoded_rows.extend(arguments[4])
@@ -114,3 +119,19 @@ def test_vectors_are_decoded_once_for_the_label_the_filter_and_the_features(tmp_
     assert len(loaded.chunks) > 1 and decoded_rows == list(range(3000))
     assert_array_equal(loaded.get_column("labels"), matrix[:, 0] * (matrix[:, 1] > 0))
     assert_array_equal(loaded.features[:, 0], matrix[:, 2])
+
+
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_vector_chunk_is_read_once_in_parts(bucket, monkeypatch, is_remote):
+    generator, sink = np.random.default_rng(0), io.BytesIO()
+    vectors, matrix = build_vectors(generator, "spark", 4000, 50)
+    pq.write_table(pa.table({"x": vectors}), sink, 1500, data_page_size=30_000)
+    byte_counts = []
+    file = bucket.write_copies("vectors.parquet", sink.getvalue())[is_remote].count_reads(byte_counts.append)
+    (span,) = open_stored_table(file, DETECTED_DIALECT).read_spans(["x"])
+    monkeypatch.setattr("detnewton.readers.parquet.vectors._READ_BYTES", 50_000)
+
+    decoded = decode_vectors(span.pages, "x", vectors.type, 50, range(4000), TileMemory())
+
+    assert_array_equal(decoded.elements.T, matrix)
+    assert sum(byte_counts) == pytest.approx(file.size, abs=4)
