@@ -43,6 +43,7 @@
 - [Compiling the kernels: Numba, with a cache of the machine code](kernel-compilation.md)
 - [Storing any column in float32](storage-precision.md)
 - [A page decoder of our own](parquet-decoder.md)
+- [Nulls, Zstandard and vectors in the page decoder](typed-pages.md)
 - [Cells of 1, 2 and 4 bytes](narrow-cells.md)
 - [Loading a shard](loading.md)
 - [Small Parquet files are read as one](small-files.md)
