@@ -4,6 +4,7 @@ import bisect
 import itertools
 import math
 from collections.abc import Sequence
+from operator import attrgetter
 
 import msgspec
 
@@ -20,6 +21,8 @@ _MAX_WHOLE_SPAN_RATIO = 1.9
 
 PartitionValue = bool | int | float | str | None
 """A date or a time is its text."""
+
+_get_byte_count = attrgetter("byte_count")
 
 
 class FileMetadata(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
@@ -54,7 +57,7 @@ class FileEntry(msgspec.Struct, frozen=True, array_like=True, order=True, gc=Fal
     change_time_ns: int = 0
     """Of a local file, or else 0. It tells a file from a copy or a replacement that has the same `version`."""
     fingerprint: str = ""
-    """The manifest's. For a file that the leader cannot list: its expected fingerprint, once that is known."""
+    """The hash in the producer's manifest, if any."""
     metadata: FileMetadata | None = None
     """None for a file that was found by listing a directory."""
 
@@ -85,7 +88,7 @@ class Split(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def byte_count(self) -> float:
-        packed_byte_count = sum(file.byte_count for file in self.packed_files) if self.packed_files else 0
+        packed_byte_count = sum(map(_get_byte_count, self.packed_files)) if self.packed_files else 0
         return self.file.byte_count / self.part_count + packed_byte_count
 
 
@@ -121,10 +124,10 @@ class EncodingEvidence(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     Each indicator follows, with that count if it has a row.
     """
-    origin_shares: bytes
-    """Three runs of one byte for each origin: the share of the rows that have a value in its column, and the shares of
-    those values that are at most and at least the origin.
-    """
+    value_shares: bytes
+    """For each column with an origin, the share of the rows that have a value, in 255ths."""
+    origin_distances: bytes
+    """For each such column, three quantiles of its values less its origin, as bfloat16."""
 
 
 class SplitSummary(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
@@ -183,11 +186,10 @@ class ShardExpectation(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     age: int
     shard: str
     files: Sequence[FileEntry] | None = None
-    """None if the leader cannot list them. The workers' inventories then supply them."""
+    """None if the leader cannot list them. `file_fingerprints` or its designated worker then name them."""
     size: SplitSize = SplitSize()
     """Of the whole shard, from a manifest or from the configuration."""
     is_upper_bound: bool = True
     """False if `size` is exact. The loaded rows must then add up to it."""
-    fingerprint: str = ""
     file_fingerprints: dict[str, str] | None = None
     """The manifest's, by `FileEntry.path`."""

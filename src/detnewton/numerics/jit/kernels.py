@@ -1,9 +1,9 @@
 """Numba loops over tiles (see `numerics/layout.py`), which they receive as `Tiles.descriptor`.
 
-All arithmetic is float64.
-The innermost loops are written so that LLVM vectorises them; journal/decisions/gradient-kernel.md lists what prevents
-it. Their order of summation depends only on the processor and the array shapes. Indexes are not checked. Call the
-kernels through `numerics/native.py`, which caches their machine code if they neither allocate nor raise.
+All arithmetic is float64. The innermost loops are written so that LLVM vectorises them;
+journal/decisions/gradient-kernel.md lists what prevents it. Their order of summation depends only on the processor, the
+array shapes and the cell types. Indexes are not checked. Call the kernels through `numerics/native.py`, which caches
+their machine code if they neither allocate nor raise.
 """
 
 import math
@@ -27,7 +27,7 @@ _ROUNDING_ADDEND = 1.5 * 2**52 + 1023
 """Adding it rounds a value to an integer, and leaves that integer plus the exponent bias in the low bits."""
 _GATHER_PREFETCH_COLUMN_COUNT = 8
 
-_OPTIONS = {"error_model": "numpy", "forceinline": True, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
+_OPTIONS = {"error_model": "numpy", "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
 
 
 def compile_kernel(*, reorders_sums: bool = False) -> Callable[[Function], Function]:

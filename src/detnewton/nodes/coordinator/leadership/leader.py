@@ -14,15 +14,17 @@ import msgspec
 from detnewton.api import WorkerStatus
 from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.concurrency.tasks import run_until_first_exit, start_task, wait_for_first
-from detnewton.config.deployment import DeploymentConfig
+from detnewton.config.deployment import DeploymentConfig, reserve_columns
 from detnewton.control.commands import AbandonAttempt, FailAttempt, RetryAttempt
 from detnewton.control.documents import StateDecoder
 from detnewton.control.errors import LowerCoverageError, StaleRoundError
+from detnewton.control.labels import list_reserved_columns
 from detnewton.control.planning import Observations, list_partial_retrains, list_queue
-from detnewton.control.state import ClusterState, Retrain
+from detnewton.control.state import ClusterState, Retrain, TrainingRequest
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import encode_value
 from detnewton.formats.reports import Outcome, Progress, RetrainState
+from detnewton.nodes.coordinator.inputs.shard_listings import ShardLister
 from detnewton.nodes.coordinator.inputs.snapshot_watch import watch_snapshots
 from detnewton.nodes.coordinator.leadership.clocks import PeerClocks
 from detnewton.nodes.coordinator.leadership.expected_workers import ExpectedWorkers
@@ -119,7 +121,12 @@ class Leader:
         self._runners: dict[str, RetrainRunner] = {}
         """By retrain id."""
         self._drivers = Drivers(self.hub, config.timing, metrics.record_rejection, metrics.record_root_read)
+        self._shard_lister = ShardLister(
+            lambda: (worker.identity for worker in self.hub.get_workers()), self.hub.send_listing_request, config.timing
+        )
         self._attempt_ends = ChangeNotifier()
+        self._announcement: Preload | None = None
+        """The last one of `_announce_request`. A snapshot is listed repeatedly while its retrain waits."""
         self._early_departures: list[ConnectedWorker] | None = None
         """While a term reads its state: the workers that have disconnected since the election."""
 
@@ -141,6 +148,7 @@ class Leader:
             for worker in list_senders(message):
                 self.expected_workers.record_response(worker)
         if isinstance(message, ListingReport):
+            self._shard_lister.handle_report(message)
             return rejections
         if not self._drivers.deliver_message(message) and isinstance(message, Submission):
             reason = RejectionReason.WRONG_RETRAIN if self.term else RejectionReason.NOT_LEADER
@@ -160,7 +168,7 @@ class Leader:
     def list_reachable_workers(self) -> frozenset[int]:
         """Return a hash for each. A shard's workers share one, unless each site has its own files.
 
-        A designated worker has a second one, because no standby can register its files.
+        A designated worker has a second one, because no standby can list its files.
         """
         has_site_files = bool(self._config.snapshots.site_roots or self._config.snapshots.site_partition)
         identities = [worker.identity for worker in self.hub.get_workers()]
@@ -210,8 +218,9 @@ class Leader:
         try:
             await self._consensus.read_membership()
             state = await load_state(self._consensus.store, log, leadership.fence, self._config, self.decoder)
-            term = LeaderTerm(leadership, log, state, self._config, self._metrics, self.peer_clocks)
+            term = LeaderTerm(leadership, log, state, self._config, self._metrics, self.peer_clocks, self._shard_lister)
             self.expected_workers = ExpectedWorkers(self.hub, term)
+            term.lister.on_announcement = partial(self._announce_request, term)
             await term.execute_plan()
             for worker in self._early_departures:
                 self.expected_workers.record_disconnect(worker)
@@ -268,6 +277,16 @@ class Leader:
                 settings = self._config.training.get_data_settings()
                 self.hub.set_preload(Preload([snapshot], settings) if snapshot else None)
             await wait_for_first(ended.wait(), _wait_for_change(term, attrgetter("preloaded_snapshot"), snapshot))
+
+    def _announce_request(self, term: LeaderTerm, request: TrainingRequest) -> None:
+        """Let idle workers load their own files of the request's snapshot while the leader seals and plans it."""
+        if term is not self.term or self._runners or term.state.list_running() or term.state.preloaded_snapshot:
+            return
+        reserved_columns = set(list_reserved_columns(term.state, self._config, request))
+        settings = reserve_columns(request.settings, reserved_columns).get_data_settings()
+        if (preload := Preload([request.snapshot.name], settings)) != self._announcement:
+            self._announcement = preload
+            self.hub.set_preload(preload)
 
     async def _watch_partial_retrains(self, term: LeaderTerm) -> None:
         """Each has a probe of its own, so one whose data stays absent delays no other's follow-up."""

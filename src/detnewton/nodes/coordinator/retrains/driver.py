@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import logging
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -13,12 +14,12 @@ from msgspec.structs import replace
 
 from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
 from detnewton.datasets.fingerprint_cache import FingerprintCache, FingerprintRequest
-from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import Progress
 from detnewton.formats.settings import TimingSettings
 from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
 from detnewton.nodes.coordinator.retrains.served_columns import add_unsampled_columns
+from detnewton.nodes.coordinator.retrains.shard_watcher import ShardWatcher
 from detnewton.nodes.coordinator.retrains.stored_tables import StoredTable
 from detnewton.nodes.transport.hub import Hub
 from detnewton.numerics.parallel import map_in_threads
@@ -30,16 +31,16 @@ from detnewton.training.retrain.instructions import (
     Fingerprint,
     Finish,
     Instruction,
-    ListingsChecked,
     Measure,
     Reply,
-    SaveRegistrations,
+    Reseal,
+    SaveHashes,
 )
 from detnewton.training.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.training.retrain.members import Members
 from detnewton.training.retrain.messages import Acknowledgement, Rejection, RejectionReason, WorkerIdentity
+from detnewton.training.scheduler.holders import RootHash
 from detnewton.training.scheduler.planning import Planner
-from detnewton.training.scheduler.shard_verification import RootHash
 
 T = TypeVar("T")
 Event = Callable[[Members, float], None]
@@ -51,8 +52,13 @@ _PROGRESS_SECONDS = 0.1
 _PROGRESS_COST_FACTOR = 20
 _COMMIT_SECONDS = 2.0
 """Between a round and the next request, which it would delay, no progress is built for this long."""
+_PULL_START_SECONDS = 0.3
+"""Time for a request to reach the farthest site, and for its pulls to arrive."""
+_MAX_DOWNLOAD_SECONDS = 15.0
 _ALLOCATIONS_PER_YIELD = 200
 _MEASURING_THREAD_COUNT = 8
+
+logger = logging.getLogger(__name__)
 
 _EXECUTOR = ThreadPoolExecutor(1, "retrain")
 """Concurrent machines share a placement, and consecutive ones a planner, so their calls must not overlap."""
@@ -79,7 +85,7 @@ class MachineDriver:
         self.progress: Progress | None = None
         self._decision: CloseRound | Finish | None = None
         self.has_decision = asyncio.Event()
-        self.has_sent_request = asyncio.Event()
+        self.has_started_round = asyncio.Event()
         self._hub = hub
         self._planner = planner
         self._timing = timing
@@ -92,8 +98,6 @@ class MachineDriver:
         self._wakeup = asyncio.Event()
         self._measurements: asyncio.Queue[Measure] = asyncio.Queue()
         self._unhashed_files: list[tuple[str, FileEntry]] = []
-        self._registrations: dict[str, SnapshotRegistration] = {}
-        self._listing_checks: asyncio.Queue[bool] = asyncio.Queue()
         self._progress_time = self._commit_deadline = 0.0
 
     @property
@@ -127,11 +131,6 @@ class MachineDriver:
         self.has_decision.clear()
         return decision
 
-    def take_registrations(self) -> list[SnapshotRegistration]:
-        """Return those that must be saved before the result of any earlier `take_decision` is."""
-        registrations, self._registrations = self._registrations, {}
-        return list(registrations.values())
-
     async def call_machine(self, function: Callable[[RetrainMachine], T]) -> T:
         assert self.machine is not None
         async with self._machine_lock:
@@ -146,9 +145,13 @@ class MachineDriver:
             await asyncio.wrap_future(_EXECUTOR.submit(lambda: None))  # A call outlasts the cancellation of its caller.
             return await run_in_daemon_thread(self.machine.build_commit, 1)
 
-    async def check_listings(self) -> bool:
-        """Return whether the workers' disks still have the closed round's files. If not, the round is discarded."""
-        return not await self.call_machine(RetrainMachine.check_listings) or await self._listing_checks.get()
+    async def wait_for_downloads(self) -> None:
+        """Return when the clients have pulled the vectors of a request that is being broadcast, or after a timeout."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_MAX_DOWNLOAD_SECONDS):
+                await asyncio.sleep(_PULL_START_SECONDS)
+                while self._hub.is_sending_vectors(self._planner.slot):
+                    await asyncio.sleep(TIMER_SECONDS)
 
     async def refresh_progress(self) -> None:
         """Call it before an outcome is saved: the last `progress` keeps the errors of the workers, and may be old."""
@@ -163,7 +166,9 @@ class MachineDriver:
         for table in tables:
             await asyncio.get_running_loop().run_in_executor(_EXECUTOR, self._planner.adopt_table, *table)
 
-    async def run(self, machine_type: type[RetrainMachine], start: RetrainStart, files: FileWatcher) -> None:
+    async def run(
+        self, machine_type: type[RetrainMachine], start: RetrainStart, files: FileWatcher, shards: ShardWatcher
+    ) -> None:
         """Runs until it is cancelled."""
         start = dataclasses.replace(await add_unsampled_columns(start, files), priority=self._priority)
         arguments = start, self._timing, self._planner, len(self._hub.get_workers()), time.monotonic()
@@ -177,7 +182,7 @@ class MachineDriver:
         _EXECUTOR.submit(self._planner.placement.add_retrain, *retrain)
         self._hub.set_assignment(machine.assignment)
         await run_until_first_exit(
-            self._pass_instructions(machine), self._measure_splits(files), self._hash_files(files)
+            self._pass_instructions(machine, shards), self._measure_splits(files), self._hash_files(files)
         )
 
     def close(self) -> None:
@@ -185,7 +190,7 @@ class MachineDriver:
         _EXECUTOR.submit(self._planner.placement.remove_retrain, self._planner.slot)
         self._hub.set_assignment(None, self._planner.slot)
 
-    async def _pass_instructions(self, machine: RetrainMachine) -> None:
+    async def _pass_instructions(self, machine: RetrainMachine, shards: ShardWatcher) -> None:
         while True:
             self._wakeup.clear()
             async with self._machine_lock:
@@ -198,21 +203,25 @@ class MachineDriver:
                             self._hub.send_allocation(replace(allocation, slot=self._planner.slot))
                             if count % _ALLOCATIONS_PER_YIELD == 0:
                                 await asyncio.sleep(0)
-                    case Broadcast(request, reference_blob):
+                    case Broadcast(request, reference_blob, profile_reason):
+                        if profile_reason:
+                            fields = {"retrain": request.tag.retrain_id, "reason": profile_reason}
+                            logger.info("profiling the columns", extra=fields)
                         self._hub.set_request(replace(request, slot=self._planner.slot), reference_blob)
-                        self.has_sent_request.set()
+                        self.has_started_round.set()
                     case Reply(replies):
                         self._send_replies(replies)
                     case Measure():
                         self._measurements.put_nowait(instruction)
                     case Fingerprint(files):
                         self._unhashed_files += files
-                    case SaveRegistrations(registrations):
-                        self._registrations.update((item.snapshot, item) for item in registrations)
-                    case ListingsChecked(is_current):
-                        self._listing_checks.put_nowait(is_current)
+                    case Reseal(names):
+                        shards.require_reseal(names)
+                    case SaveHashes(hashes):
+                        shards.add_hashes(hashes)
                     case _:
                         self._decision = instruction
+                        self.has_started_round.set()
                         self.has_decision.set()
             await wait_for_event(self._wakeup, self.timer_seconds)
 
@@ -262,7 +271,7 @@ class MachineDriver:
         requests = dict[tuple[str, FileEntry], FingerprintRequest]()
 
         def poll_results(added: list[tuple[str, FileEntry]]) -> dict[tuple[str, FileEntry], RootHash]:
-            requests.update((item, FingerprintRequest((files.locate_file(*item),))) for item in added)
+            requests.update((item, FingerprintRequest(files.locate_file(*item))) for item in added)
             pairs = zip(list(requests), cache.poll_results(list(requests.values())), strict=True)
             results = {item: RootHash(r.fingerprint, r.error, r.is_stalled, r.block_list) for item, r in pairs if r}
             for item in (item for item, result in results.items() if result.fingerprint):
