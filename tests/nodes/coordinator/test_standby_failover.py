@@ -1,9 +1,11 @@
 """Without a root: a standby supplies the sealed files of a dead designated worker, under a new leader too."""
 
 import asyncio
+import os
 import signal
 from contextlib import ExitStack
 
+import pytest
 from msgspec.structs import replace
 
 from detnewton.cluster.ports import HOST, PortReservations
@@ -25,7 +27,20 @@ FILES = {f"part/{index}.parquet": build_columns(1000, seed=index) for index in r
 MANIFEST = [ManifestEntry(shard=name, row_count=3000, weight_sum=3000.0) for name in ("late", "part")]
 
 
-async def test_seal_outlasts_its_worker_and_the_leader_and_rejects_a_changed_copy(tmp_path):
+def change_copy(path, change):
+    columns, status = FILES["part/0.parquet"], path.stat()
+    changed_columns = columns | {"x0": -columns["x0"]}
+    if change == "replacement":
+        write_file(path, changed_columns)
+    elif change == "truncation":
+        write_file(path, {name: values[:10] for name, values in columns.items()})
+    else:
+        path.write_bytes(write_file(path.parents[3] / "changed.parquet", changed_columns).read_bytes())
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+@pytest.mark.parametrize("change", ["replacement", "truncation", "overwrite_with_the_same_time"])
+async def test_seal_outlasts_its_worker_and_the_leader_and_rejects_a_changed_copy(tmp_path, change):
     """The shard `late` delays the retrain. Exact sizes keep `part` sealed when it arrives."""
     config_path = tmp_path / "deployment/deployment.toml"
     paths = write_snapshot(tmp_path / "part", FILES)
@@ -57,13 +72,12 @@ async def test_seal_outlasts_its_worker_and_the_leader_and_rejects_a_changed_cop
                 request = replace(build_request(leader.term.state, "hour", gate=False), manifest=MANIFEST)
                 retrain_id = await submit_retrain(leader.term, SubmitRetrain(request, ""))
                 await wait_until_async(lambda: count_stored_hashes() == len(FILES))
-            columns = FILES["part/0.parquet"]
-            write_file(copy_path, columns | {"x0": -columns["x0"]})
+            change_copy(copy_path, change)
             (first_term := leader.term).end("the test replaces the leader")
             await wait_until_async(lambda: leader.term not in (None, first_term))
             workers.enter_context(run_worker("late"))
             await wait_until_async(lambda: "the copy of worker 'standby' differs" in get_errors())
-            write_file(copy_path, columns)
+            write_file(copy_path, FILES["part/0.parquet"])
             await wait_until_async(lambda: leader.term.saved_state.retrains[retrain_id].is_finished)
             model = (await leader.term.log.read_channel(Channel.PUBLISHED)).decode_model()
             task.cancel()
