@@ -51,6 +51,12 @@ def test_only_an_intact_private_cache_file_replaces_compilation(tmp_path):
     assert run_programs(*directories[:3]) == [CACHED] * 3
 
 
+def test_process_with_another_list_of_kernels_has_another_cache_file(monkeypatch):
+    path = native._get_cache_path("target", "ids")
+    monkeypatch.setitem(native.LIBRARIES, "ids", native.LIBRARIES["ids"][:-1])
+    assert native._get_cache_path("target", "ids") != path
+
+
 def test_file_in_the_package_replaces_compilation(tmp_path, monkeypatch):
     native.load_kernels()
     path = native._get_cache_path(f"{compilation.create_target_machine().triple} {compilation.describe_processor()}")

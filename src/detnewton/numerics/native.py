@@ -107,7 +107,8 @@ def _load_engine(library: str) -> tuple[Any, dict[tuple[str, str], Any]]:
 def _get_cache_path(target: str, library: str = "dense") -> Path:
     """Return a path that changes with the sources and the target. The code needs no library, whatever compiled it."""
     options = sorted(item for item in os.environ.items() if item[0].startswith("NUMBA_"))
-    digest = hashlib.sha256(repr((target, options)).encode())
+    # A process that outlives an upgrade reads the new sources, but compiles only the kernels that it has imported.
+    digest = hashlib.sha256(repr((target, options, LIBRARIES[library])).encode())
     id_modules = ["numerics.ids.signatures", "model.ids.keys", *ID_KERNELS] if library == "ids" else []
     for name in (*_SOURCE_MODULES, *id_modules):
         digest.update(Path(__file__).parents[1].joinpath(*name.split(".")).with_suffix(".py").read_bytes())
