@@ -153,7 +153,9 @@ def test_page_decoder_and_arrow_give_equal_profiles(tmp_path, monkeypatch, part_
         path = directory / "pages.parquet"
         return [profile_file(path, list(columns), part, part_count, **settings) for part in range(part_count)]
 
-    expected = profile_parts(tmp_path / "arrow")
     monkeypatch.setattr(cells, "convert_column", record_conversion)
+    expected = profile_parts(tmp_path / "arrow")
+    assert arrow_names >= {"wide", "nan", "null", "integer"}
+    arrow_names.clear()
     assert profile_parts(tmp_path) == expected
     assert arrow_names.isdisjoint(["wide", "nan", "null", "integer"])
