@@ -59,9 +59,6 @@ class DataLink:
         self._upstream, self._downstream = FrameParser(), FrameParser()
         self._is_stalled = False
 
-    def close(self):
-        """Nothing is held for later."""
-
     def forward_upstream(self, data):
         if not self._response.is_complete:
             self._write_upstream(data)

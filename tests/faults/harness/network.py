@@ -71,7 +71,7 @@ class Network:
             first_data = await reader.read(_READ_BYTES)
             forward_request, forward_response = target_writer.write, writer.write
             if first_data.startswith(UPGRADE_PREFIX):
-                link = self._worker_links.open_link(source, first_data, forward_request, forward_response)
+                link = self._worker_links.open_link(source, forward_request, forward_response)
                 stack.callback(link.close)
                 forward_request, forward_response = link.forward_upstream, link.forward_downstream
             reverse_route = listener.node_name, source, listener.service

@@ -51,10 +51,9 @@ class WorkerLinks:
         self._withheld = []
         """(node name, message, function that delivers it), in the order of sending."""
 
-    def open_link(self, source, request, write_upstream, write_downstream):
-        if b"control=" in request.partition(b"\r\n")[0]:
-            return DataLink(self, source, write_upstream, write_downstream)
-        return _Link(self, self._history, source, write_upstream, write_downstream)
+    def open_link(self, source, write_upstream, write_downstream):
+        control_link = _Link(self, self._history, source, write_upstream, write_downstream)
+        return _ConnectionLinks(control_link, DataLink(self, source, write_upstream, write_downstream))
 
     def draw_transfer_faults(self):
         probabilities = self.transfer_probabilities.items()
@@ -160,6 +159,25 @@ class WorkerLinks:
         same_round = next((item for item in reversed(sent) if item[0][1] == tag[1]), sent[-1])
         other_epoch = next((item for item in reversed(sent) if item[0][2] != tag[2]), sent[-1])
         return [data for _, data in (sent[-1], same_round, other_epoch, self._random.choice(sent))]
+
+
+class _ConnectionLinks:
+    """A connection whose upgrade was refused is reused, so only its last request says which kind it is."""
+
+    def __init__(self, control_link, data_link):
+        self._control_link, self._data_link = control_link, data_link
+        self._link = control_link
+
+    def close(self):
+        self._control_link.close()
+
+    def forward_upstream(self, data):
+        if data.startswith(UPGRADE_PREFIX):
+            self._link = self._data_link if b"control=" in data.partition(b"\r\n")[0] else self._control_link
+        self._link.forward_upstream(data)
+
+    def forward_downstream(self, data):
+        self._link.forward_downstream(data)
 
 
 class _Link:
