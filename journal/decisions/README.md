@@ -143,6 +143,7 @@
 
 ## Transport
 
+- [Receivers pull long messages](pulled-transfers.md)
 - [Standby paths to the leader](standby-paths.md)
 - [Detecting dead peers without dropping live ones](liveness.md)
 - [The hub's cost per round](hub-throughput.md)

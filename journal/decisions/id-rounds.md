@@ -22,7 +22,7 @@ one round trip in each round, and no state in the hub. Messages above 4 MiB use 
 total, which is [rounded once](../bugs/optimizer/id-step-depends-on-grouping.md), whatever the grouping. The fault checker compares the total with
 the parts that it saw on the wire.
 
-**Timeouts.** A worker's reports queue behind its own upload, and a site's behind its relay's. Interleaving messages would need a
+**Timeouts** (replaced by [pulled transfers](pulled-transfers.md)). A worker's reports queue behind its own upload, and a site's behind its relay's. Interleaving messages would need a
 new framing. Instead a request has `transfer_seconds`, from its new bytes at 25 MB/s. A relay waits for a share of that before it sends a
 partial sum, because five workers' sum is nearly as long as 25 workers'. The cost: at 16 million ids a paused worker is backed up
 after about 6 s instead of 1 s, and after about 30 s in the round that first sends the vocabulary. A disconnection is seen at once.
