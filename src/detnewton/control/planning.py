@@ -48,6 +48,8 @@ class Observations:
     """The partial retrains whose missing data can be read again."""
     corrections: Mapping[tuple[str, int], FileSet] = field(default_factory=dict)
     """By retrain id and attempt number: the files that have replaced those of a published attempt."""
+    resealed_keys: Set[tuple[str, int]] = frozenset()
+    """The retrain id and number of each published attempt whose designated workers have listed new files."""
     max_running_count: int = MAX_RUNNING_COUNT
     """How many retrains the workers can serve at once."""
 
@@ -67,11 +69,14 @@ def plan_commands(
     if observations.returned_ids and not planned:
         partial_ids = (retrain.id for retrain in list_partial_retrains(state, config, now))
         planned += [commands.StartFollowUp(key) for key in partial_ids if key in observations.returned_ids]
-    if observations.corrections and not planned:
+    if (observations.corrections or observations.resealed_keys) and not planned:
         for retrain in list_correctable_retrains(state, config, now):
-            files = observations.corrections.get((retrain.id, retrain.attempt.number))
+            key = retrain.id, retrain.attempt.number
+            files = observations.corrections.get(key)
             if files and retrain.attempt.files and _is_correction(retrain.attempt.files, files):
                 planned.append(commands.StartFollowUp(retrain.id, files))
+            elif key in observations.resealed_keys:
+                planned.append(commands.StartFollowUp(retrain.id))
     paused_names = sorted({item.request.model for item in state.list_unfinished() if is_paused(state, config, item)})
     planned += map(commands.EndScheduledRetrains, paused_names)
     return planned or list(_plan_running_attempts(state, observations, config))
@@ -99,7 +104,8 @@ def list_correctable_retrains(state: ClusterState, config: DeploymentConfig, now
     """Return the retrains that get a follow-up if their files have changed; at most one for each model.
 
     The first follow-up has a deadline of its own. Further ones share the request's, so that endless rewrites end.
-    A table's version and a request's named files are not listed again.
+    A table's version and a request's named files are not listed again. Nor are the files of an attempt that was
+    imported from a release before 0.5.0: it has no digest, and may have no `window_keys`, to compare a listing with.
     """
     retrains = []
     for _, retrain in _list_served_retrains(state):
@@ -107,7 +113,7 @@ def list_correctable_retrains(state: ClusterState, config: DeploymentConfig, now
         assert attempt.files is not None
         start_time = retrain.requested_at if attempt.origin is Origin.RETURNED_DATA else attempt.finished_at or 0.0
         is_declared = attempt.files.table_version or retrain.request.files
-        if not is_declared and now < start_time + config.timing.deadline_seconds:
+        if attempt.files.digest and not is_declared and now < start_time + config.timing.deadline_seconds:
             retrains.append(retrain)
     return retrains
 

@@ -7,10 +7,10 @@ import msgspec
 
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import compute_digest, encode_value
-from detnewton.formats.content_digests import WorkerFingerprints, compute_content_digest
+from detnewton.formats.content_digests import WorkerFiles, compute_content_digest
 from detnewton.formats.reports import FailedCheck
 from detnewton.formats.settings import TrainingSettings
-from detnewton.formats.snapshot_manifest import ShardSource, SnapshotManifest
+from detnewton.formats.snapshot_manifest import SnapshotManifest
 
 MAX_CAUSE_LENGTH = 300
 
@@ -61,14 +61,12 @@ def has_content_key(catalog: SnapshotManifest) -> bool:
     """Return whether `compute_snapshot_key` changes if any shard is rewritten, also on the workers' own disks."""
     if catalog.site_digests:
         return catalog.is_listed
-    shards = catalog.shard_columns
-    pairs = zip(shards.fingerprints, shards.sources, strict=True)
-    return all(fingerprint or source is ShardSource.PRODUCER for fingerprint, source in pairs)
+    return not catalog.worker_shards
 
 
-def compute_content_key(catalog: SnapshotManifest, settings: TrainingSettings, fingerprints: WorkerFingerprints) -> str:
-    """Return `compute_snapshot_key`, extended by the content that only workers have stated, if there is any."""
-    key, content = compute_snapshot_key(catalog, settings), compute_content_digest([fingerprints])
+def compute_content_key(catalog: SnapshotManifest, settings: TrainingSettings, files: WorkerFiles) -> str:
+    """Return `compute_snapshot_key`, extended by the files that only workers have listed, if there is any."""
+    key, content = compute_snapshot_key(catalog, settings), compute_content_digest([files])
     return f"{key}:{content[:16]}" if content else key
 
 

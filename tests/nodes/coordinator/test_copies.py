@@ -145,10 +145,9 @@ def test_cached_rows_match_the_newest_manifest(tmp_path, start_cluster, pool_opt
         assert compute_model_gap(client.get_model(), paths) <= 1e-8
 
 
-@pytest.mark.parametrize("manifest_kind", ["shard", "file"])
-def test_shared_file_that_contradicts_the_manifest_is_invalid(tmp_path, start_cluster, manifest_kind):
+def test_shared_file_that_contradicts_the_manifest_is_invalid(tmp_path, start_cluster):
     write_hour(tmp_path / "data", 1)
-    write_manifest(tmp_path / "data/hour-1", manifest_kind)
+    write_manifest(tmp_path / "data/hour-1", "file")
     write_hour(tmp_path / "data", 1, [1, 2], stale_indices=[1, 2])
     status = retrain_without_gate(start_cluster(tmp_path / "data", "--workers", 2, replica_count=1).client, "hour-1")
     assert status.state == "failed"

@@ -2,14 +2,14 @@
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from itertools import compress, groupby
+from itertools import compress
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from detnewton.datasets.listing import EVERY_SITE, DataLocation, compute_change_digest
+from detnewton.datasets.listing import EVERY_SITE, DataLocation
 from detnewton.datasets.manifest import StoredManifestEntry
-from detnewton.formats.fingerprints import SHARD_PREFIX, get_byte_count
+from detnewton.formats.fingerprints import get_byte_count
 from detnewton.formats.settings import ManifestEntry
 from detnewton.formats.snapshot_manifest import ManifestFiles, ManifestShards, ShardSource
 from detnewton.formats.splits import FileEntry, SplitSize
@@ -97,33 +97,14 @@ def build_columns(
             _ROOT if name in listed_shards else _PRODUCER if fingerprints else _UNLISTED
             for name, fingerprints in zip(names, stated_files, strict=True)
         ],
-        fingerprints=[
-            entry.fingerprint if entry and not fingerprints else ""
-            for entry, fingerprints in zip(entries, stated_files, strict=True)
-        ],
     )
     listed = ManifestFiles.from_entries(files, names)
     if not stated:
         return ManifestColumns(shards, listed)
-    _attach_fingerprints(listed, files, shards, stated_files)
-    _discard_incomplete_listings(listed, shards, stated_files)
-    return ManifestColumns(shards, _merge_files(listed, _build_stated_files(location, shards, stated_files), shards))
-
-
-def _attach_fingerprints(
-    listed: ManifestFiles, files: Sequence[FileEntry], shards: ManifestShards, stated_files: Sequence[Mapping[str, str]]
-) -> None:
-    """Give the root's files, of which `listed` has the columns, the fingerprints that their readers must verify."""
     pairs = zip(listed.shard_indices, listed.paths, strict=True)
     listed.fingerprints[:] = [stated_files[index].get(path, "") for index, path in pairs]
-    if not any(shards.fingerprints):
-        return
-    for shard_index, group in groupby(range(len(files)), listed.shard_indices.__getitem__):
-        indices = list(group)
-        shard_files = [files[index] for index in indices]
-        # No worker can read the whole of a shard whose files belong to several sites.
-        if (fingerprint := shards.fingerprints[shard_index]) and len({file.site for file in shard_files}) == 1:
-            listed.fingerprints[indices[0]] = f"{SHARD_PREFIX}{fingerprint}:{compute_change_digest(shard_files)}"
+    _discard_incomplete_listings(listed, shards, stated_files)
+    return ManifestColumns(shards, _merge_files(listed, _build_stated_files(location, shards, stated_files), shards))
 
 
 def _discard_incomplete_listings(
