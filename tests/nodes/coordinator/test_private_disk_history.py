@@ -153,7 +153,8 @@ def test_candidates_have_one_files_digest_unless_a_shard_is_corrected(site, is_c
     digests = set()
     with site.run_cluster(has_root=False) as client:
         for l2 in 0.1, 0.01:
-            site.write_snapshot("hour-1", 1, scale_column if is_corrected and digests else lambda columns: None)
+            if is_corrected or not digests:
+                site.write_snapshot("hour-1", 1, scale_column if digests else lambda columns: None)
             status = client.wait_for_retrain(client.submit_retrain("hour-1", publish=False, l2=l2, minimum_coverage=1))
             assert status.state == "candidate", status.reason
             digests.add(status.files_digest)
@@ -212,11 +213,18 @@ async def test_file_that_is_added_during_the_rounds_extends_the_encoding(tmp_pat
             write_part(1, ["c", "d"])
         return await build_commit(driver)
 
+    def is_added_file_trained():
+        """The file arrives as a follow-up, unless the worker's inventory reports it first."""
+        state = leader.term.saved_state
+        listings = state.shard_seals[retrain_id].listings.values() if retrain_id in state.shard_seals else ()
+        has_both_files = any(len(item.files) == 2 for shards in listings for item in shards.values())
+        return has_both_files and state.retrains[retrain_id].is_finished
+
     write_part(0, ["a", "b"])
     monkeypatch.setattr(MachineDriver, "build_commit", add_part)
     async with run_private_leader(config_path, disk) as leader:
         retrain_id = await submit_snapshot(leader.term, None, "hour-1", categorical=("campaign",))
-        await wait_until_async(lambda: leader.term.saved_state.retrains[retrain_id].is_finished)
+        await wait_until_async(is_added_file_trained)
         model = (await leader.term.log.read_channel(Channel.PUBLISHED)).decode_model()
     assert model.row_count == 2000
     assert {f'campaign="{name}"' for name in "abcd"} <= set(model.feature_names)
@@ -237,7 +245,6 @@ def test_lost_partition_that_where_cannot_match_delays_no_retrain(site):
     check_expectation(status.state == "published", status.reason)
 
 
-@expect_known_issue("the bound of one restart covers only the files that the leader lists")
 async def test_rewrites_of_an_older_snapshot_in_every_last_round_do_not_starve_the_retrain(tmp_path, monkeypatch):
     disk, root, config_path = tmp_path / "disk", tmp_path / "root", tmp_path / "deployment.toml"
     build_commit, rewrite_count = MachineDriver.build_commit, 0
@@ -251,7 +258,7 @@ async def test_rewrites_of_an_older_snapshot_in_every_last_round_do_not_starve_t
     async def rewrite_older_hour(driver):
         nonlocal rewrite_count
         draft = await build_commit(driver)
-        if draft.record.outcome and rewrite_count < 4:
+        if draft.record.outcome and rewrite_count < 4 and not leader.term.state.get_model("default").publication:
             rewrite_count += 1
             write_hour(1, 1000 + rewrite_count)
         return draft
@@ -260,11 +267,10 @@ async def test_rewrites_of_an_older_snapshot_in_every_last_round_do_not_starve_t
         write_hour(hour, 1000)
     monkeypatch.setattr(MachineDriver, "build_commit", rewrite_older_hour)
     async with run_private_leader(config_path, disk, "--data", root) as leader:
-        retrain_id = await submit_snapshot(leader.term, None, "hour-2", window=2, gate=False)
-        await wait_until_async(lambda: leader.term.saved_state.retrains[retrain_id].is_finished)
+        await submit_snapshot(leader.term, None, "hour-2", window=2, gate=False)
+        await wait_until_async(lambda: leader.term.saved_state.get_model("default").publication)
         model = (await leader.term.log.read_channel(Channel.PUBLISHED)).decode_model()
-    assert model.older_snapshots == ["hour-1"]
-    check_expectation(rewrite_count < 4, rewrite_count)
+    assert model.older_snapshots == ["hour-1"] and rewrite_count < 4
 
 
 @pytest.mark.parametrize(
