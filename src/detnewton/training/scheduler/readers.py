@@ -24,6 +24,8 @@ class Volume:
     is_shared: bool
     queue: dict[int, None] = field(default_factory=dict)
     """Its splits that have no primary. The last is dealt first."""
+    file_indices: np.ndarray | None = None
+    """The `Holding.indices` that a worker's volume was built from."""
 
     def list_splits(self) -> list[int]:
         return list(self.indices.tolist())
@@ -223,6 +225,8 @@ class Readers:
 
     def _add_worker(self, worker: Worker, age: int) -> Volume | None:
         volumes, holding = self._volumes[age], worker.holdings[age]
+        if worker in volumes and volumes[worker].file_indices is holding.indices:
+            return None  # A worker repeats its inventory after each change of its path.
         if old := volumes.pop(worker, None):
             for index in old.list_splits():
                 self.split_volumes[index] = tuple(v for v in self.split_volumes[index] if v is not old)
@@ -234,7 +238,9 @@ class Readers:
             return None
         indices, is_complete = self.table.tables[age].match_files(holding.files, holding.indices)
         self.partly_held_splits.update((indices[~is_complete] + self.table.offsets[age]).tolist())
-        return self._add_volume(age, worker, indices[is_complete], [worker])
+        volume = self._add_volume(age, worker, indices[is_complete], [worker])
+        volume.file_indices = holding.indices
+        return volume
 
     def _add_volume(self, age: int, key: Worker | str, table_indices: np.ndarray, workers: list[Worker]) -> Volume:
         indices = table_indices + self.table.offsets[age]
