@@ -56,7 +56,7 @@ class Disk(NamedTuple):
 
 
 class PrivateDiskRetrain:
-    """For the shard `s` with `fields`, and the shard `large` with 99% of the rows. It seals as `ShardWatcher` does.
+    """For the shard `s` with `fields`, and the shard `large` with 99% of the rows. It seals as `ShardSealWatcher` does.
 
     The workers `s` and `large` are designated, one whose name starts with `pool` is a pool's, and others are standbys.
     The workers of `disks` are connected before the first seal.

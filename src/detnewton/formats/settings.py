@@ -206,7 +206,7 @@ class ManifestEntry(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     row_count: Annotated[int, Meta(ge=0)]
     weight_sum: Annotated[float, Meta(ge=0)]
     fingerprint: str = ""
-    """Identifies the shard's content. If set, a worker that loaded other content is refused."""
+    """Identifies the shard's content, so that another value announces a correction. It verifies no file."""
     revision: str = ""
     """Changes when a file with a sampled fingerprint is modified. It affects only the retrain id."""
     is_upper_bound: bool = False

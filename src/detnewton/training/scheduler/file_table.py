@@ -13,7 +13,7 @@ from detnewton.formats.snapshot_manifest import ShardSource, SnapshotManifest
 from detnewton.formats.splits import FileEntry
 
 
-class Source(enum.IntEnum):
+class FileSource(enum.IntEnum):
     """What defines a shard's files."""
 
     ROOT = 0
@@ -26,7 +26,7 @@ class Source(enum.IntEnum):
     """Nothing. It has no files, and is missing data at its upper bound."""
 
 
-_SOURCES = np.array([Source[source.name] for source in ShardSource], np.int8)
+_SOURCES = np.array([FileSource[source.name] for source in ShardSource], np.int8)
 """By `ShardSource`."""
 
 
@@ -51,7 +51,7 @@ class FileTable:
         for shard, listing in sorted(listings.items()):
             if not listing.is_outdated:
                 shard_index = self.shard_name_indices[shard]
-                self.shard_sources[shard_index], self.source_workers[shard_index] = Source.WORKER, listing.worker
+                self.shard_sources[shard_index], self.source_workers[shard_index] = FileSource.WORKER, listing.worker
                 self._worker_files += listing.files
                 worker_shard_indices += [shard_index] * len(listing.files)
         columns = catalog.file_columns
@@ -83,7 +83,7 @@ class FileTable:
     def copy_byte_counts(self) -> np.ndarray:
         """The size of a valid copy. It differs from `byte_counts` where the root's file contradicts its hash."""
         byte_counts = self.byte_counts.copy()
-        indices = np.flatnonzero(self.has_producer_hash & (self.sources == Source.ROOT)).tolist()
+        indices = np.flatnonzero(self.has_producer_hash & (self.sources == FileSource.ROOT)).tolist()
         byte_counts[indices] = [get_byte_count(self.entries[index].fingerprint) for index in indices]
         return byte_counts
 

@@ -16,7 +16,7 @@ from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.fingerprints import is_sequential
 from detnewton.formats.shard_listings import ShardListings
 from detnewton.formats.splits import FileEntry, Split
-from detnewton.training.scheduler.file_table import FileTable, Source
+from detnewton.training.scheduler.file_table import FileSource, FileTable
 from detnewton.training.scheduler.holding import NO_INDICES, Holding
 from detnewton.training.scheduler.messages import FileInventory, SnapshotFingerprints, format_source_version
 from detnewton.training.scheduler.workers import Worker
@@ -34,7 +34,7 @@ class RootHash(NamedTuple):
 
 
 @dataclass(slots=True)
-class _Disk:
+class _JoinedInventory:
     """A worker's inventory, joined with the sealed files."""
 
     inventory: FileInventory
@@ -61,7 +61,7 @@ class Holders:
         self.copied_root_indices: set[int] = set()
         """The root's files that the leader must hash to verify a copy, or has hashed for that."""
         self._is_newest = is_newest
-        self._disks: dict[Worker, _Disk] = {}
+        self._disks: dict[Worker, _JoinedInventory] = {}
         self._changed_workers: set[Worker] = set()
         self._content_hashes: dict[int, str] = {}
         """By file without a producer's hash: the one that its source has stated. It only grows."""
@@ -198,14 +198,16 @@ class Holders:
         shard_indices = self.files.find_shard_indices(worker.shard_names) if worker.is_designated else ()
         return any(self.files.source_workers.get(index) == worker.name for index in shard_indices)
 
-    def _join_inventory(self, worker: Worker, inventory: FileInventory) -> _Disk:
+    def _join_inventory(self, worker: Worker, inventory: FileInventory) -> _JoinedInventory:
         files, paths = self.files, inventory.list_paths()
         indices, byte_counts = files.find_indices(paths), inventory.get_byte_counts()
         is_known = indices >= 0
         if worker.shard is not None:  # Its credential covers no other shard, whatever paths it names.
             own_shards = files.find_shard_indices(worker.shard_names)
             is_known[is_known] = np.isin(files.shard_indices[indices[is_known]], own_shards)
-        disk = _Disk(inventory, indices[is_known], byte_counts[is_known], np.zeros(np.count_nonzero(is_known), bool))
+        disk = _JoinedInventory(
+            inventory, indices[is_known], byte_counts[is_known], np.zeros(np.count_nonzero(is_known), bool)
+        )
         if len(disk.indices) < len(paths):
             shards = inventory.list_shards()
             for position in np.flatnonzero(~is_known).tolist():
@@ -227,7 +229,7 @@ class Holders:
         if disk and worker.is_designated and disk.inventory.is_marked:
             for shard_index, path in disk.extra_paths.items():
                 has_all_files = len(disk.indices) == files.file_counts[shard_index]
-                if files.shard_sources[shard_index] == Source.PRODUCER and has_all_files:
+                if files.shard_sources[shard_index] == FileSource.PRODUCER and has_all_files:
                     causes[shard_index] = _describe_extra_file(worker, path)
         if disk and worker.is_standby and (paths := self._released_paths.intersection(disk.inventory.list_paths())):
             cause = (
@@ -239,35 +241,37 @@ class Holders:
             self._blocked_shards = {w: item for w, item in (self._blocked_shards | {worker: causes}).items() if item}
             self._changed_workers.update(self._disks)
 
-    def _build_holding(self, worker: Worker, disk: _Disk) -> Holding:
+    def _build_holding(self, worker: Worker, disk: _JoinedInventory) -> Holding:
         files, inventory = self.files, disk.inventory
         holding = Holding(files, disk.indices, True, inventory.file_count, inventory.is_marked)
         extra_sources = {index: files.shard_sources[index] for index in disk.extra_paths}
         holding.unlisted_shards = {
-            files.shard_names[index] for index, source in extra_sources.items() if source == Source.UNLISTED
+            files.shard_names[index] for index, source in extra_sources.items() if source == FileSource.UNLISTED
         }
         if self._is_source_worker(worker):
             self._check_source_files(worker, disk, holding)
             has_new_files = int(disk.is_sealed_version.sum()) < inventory.file_count
         else:
             is_root = inventory.is_root_path and len(disk.indices) == inventory.file_count
-            if not (is_root and disk.is_sealed_version.all() and (files.sources[disk.indices] == Source.ROOT).all()):
+            if not (
+                is_root and disk.is_sealed_version.all() and (files.sources[disk.indices] == FileSource.ROOT).all()
+            ):
                 self._check_copies(worker, disk, holding)
             has_new_files = worker.is_designated and (
-                any(source >= Source.WORKER for source in extra_sources.values())
-                or bool((files.sources[disk.indices] == Source.WORKER).any())
+                any(source >= FileSource.WORKER for source in extra_sources.values())
+                or bool((files.sources[disk.indices] == FileSource.WORKER).any())
             )
         holding.needs_reseal = has_new_files and inventory.is_marked
         return holding
 
-    def _check_source_files(self, worker: Worker, disk: _Disk, holding: Holding) -> None:
+    def _check_source_files(self, worker: Worker, disk: _JoinedInventory, holding: Holding) -> None:
         self._reject_excluded_shards(worker, disk, holding)
         holding.indices = _remove_indices(disk.indices[disk.is_sealed_version], holding.rejections)
         for index in disk.indices[~disk.is_sealed_version].tolist():
             path = self.files.entries[index].path
             holding.reject_file(index, f"file {path} has changed on the disk of its designated worker {worker.name!r}")
 
-    def _check_copies(self, worker: Worker, disk: _Disk, holding: Holding) -> None:
+    def _check_copies(self, worker: Worker, disk: _JoinedInventory, holding: Holding) -> None:
         files, holding.is_source = self.files, False
         self._reject_excluded_shards(worker, disk, holding)
         for index in disk.indices[disk.byte_counts != files.copy_byte_counts[disk.indices]].tolist():
@@ -283,12 +287,12 @@ class Holders:
         is_resized = files.byte_counts[holding.indices] != files.copy_byte_counts[holding.indices]
         self._resized_indices.update(holding.indices[is_resized].tolist())
 
-    def _reject_excluded_shards(self, worker: Worker, disk: _Disk, holding: Holding) -> None:
+    def _reject_excluded_shards(self, worker: Worker, disk: _JoinedInventory, holding: Holding) -> None:
         """A worker with a file that a producer's shard lacks is not used for it, so that no row is silently omitted."""
         causes = {
             shard_index: _describe_extra_file(worker, path)
             for shard_index, path in disk.extra_paths.items()
-            if self.files.shard_sources[shard_index] == Source.PRODUCER
+            if self.files.shard_sources[shard_index] == FileSource.PRODUCER
         }
         for blocked in self._blocked_shards.values():
             causes = blocked | causes
@@ -299,7 +303,7 @@ class Holders:
     def _set_aside_unhashed_copies(self, worker: Worker, indices: np.ndarray, holding: Holding) -> np.ndarray:
         """Return those of `indices` that have a hash."""
         files = self.files
-        is_root_file = files.sources[indices] == Source.ROOT
+        is_root_file = files.sources[indices] == FileSource.ROOT
         root_indices = indices[is_root_file & ~self._has_hash[indices]].tolist()
         self.copied_root_indices.update(root_indices)
         for index in root_indices:
@@ -339,7 +343,7 @@ class Holders:
 
     def _describe_difference(self, worker: Worker, index: int) -> str:
         file = self.files.entries[index]
-        source = "the leader's" if self.files.sources[index] == Source.ROOT else "its designated worker's"
+        source = "the leader's" if self.files.sources[index] == FileSource.ROOT else "its designated worker's"
         expected = "the manifest's fingerprint" if file.fingerprint else source
         return f"file {file.path} has changed: the copy of worker {worker.name!r} differs from {expected}"
 

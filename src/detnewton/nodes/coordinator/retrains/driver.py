@@ -19,7 +19,7 @@ from detnewton.formats.settings import TimingSettings
 from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
 from detnewton.nodes.coordinator.retrains.served_columns import add_unsampled_columns
-from detnewton.nodes.coordinator.retrains.shard_watcher import ShardWatcher
+from detnewton.nodes.coordinator.retrains.shard_seal_watcher import ShardSealWatcher
 from detnewton.nodes.coordinator.retrains.stored_tables import StoredTable
 from detnewton.nodes.transport.hub import Hub
 from detnewton.numerics.parallel import map_in_threads
@@ -167,7 +167,7 @@ class MachineDriver:
             await asyncio.get_running_loop().run_in_executor(_EXECUTOR, self._planner.adopt_table, *table)
 
     async def run(
-        self, machine_type: type[RetrainMachine], start: RetrainStart, files: FileWatcher, shards: ShardWatcher
+        self, machine_type: type[RetrainMachine], start: RetrainStart, files: FileWatcher, shards: ShardSealWatcher
     ) -> None:
         """Runs until it is cancelled."""
         start = dataclasses.replace(await add_unsampled_columns(start, files), priority=self._priority)
@@ -190,7 +190,7 @@ class MachineDriver:
         _EXECUTOR.submit(self._planner.placement.remove_retrain, self._planner.slot)
         self._hub.set_assignment(None, self._planner.slot)
 
-    async def _pass_instructions(self, machine: RetrainMachine, shards: ShardWatcher) -> None:
+    async def _pass_instructions(self, machine: RetrainMachine, shards: ShardSealWatcher) -> None:
         while True:
             self._wakeup.clear()
             async with self._machine_lock:

@@ -9,7 +9,7 @@ from detnewton.nodes.coordinator.inputs.listing import build_attempt_spec
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.nodes.coordinator.retrains.driver import MachineDriver
 from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
-from detnewton.nodes.coordinator.retrains.shard_watcher import SealState, ShardWatcher
+from detnewton.nodes.coordinator.retrains.shard_seal_watcher import SealState, ShardSealWatcher
 from detnewton.storage.log.entry import Channel
 from detnewton.training.retrain.instructions import Finish
 from detnewton.training.retrain.machine import RetrainStart
@@ -21,7 +21,7 @@ async def wait_for_return(term: LeaderTerm, driver: MachineDriver, partial: Retr
 
     Raise `DetnewtonError` if the probe fails.
     """
-    files, shards = FileWatcher(term, partial), ShardWatcher(term, partial)
+    files, shards = FileWatcher(term, partial), ShardSealWatcher(term, partial)
     await term.log.get_next_version()
     published = term.log.get_channel(Channel.PUBLISHED, partial.request.model)
     if (window := await files.wait_for_window()) is None or files.listing is None or published is None:

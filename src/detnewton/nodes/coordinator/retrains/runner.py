@@ -36,7 +36,7 @@ from detnewton.nodes.coordinator.retrains.driver import MachineDriver
 from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
 from detnewton.nodes.coordinator.retrains.gate_inputs import read_review_context
 from detnewton.nodes.coordinator.retrains.sampling_conflicts import find_sampling_conflicts
-from detnewton.nodes.coordinator.retrains.shard_watcher import SealState, ShardWatcher
+from detnewton.nodes.coordinator.retrains.shard_seal_watcher import SealState, ShardSealWatcher
 from detnewton.nodes.coordinator.retrains.stored_tables import read_stored_tables
 from detnewton.storage.log.entry import Channel
 from detnewton.training.retrain.commit import CommitDraft
@@ -94,7 +94,7 @@ class RetrainRunner:
         self._is_confirming = False
         self._missing_names: set[str] = set()
         """The shards and files that some round of this run has lacked."""
-        self._shards = ShardWatcher(term, retrain)
+        self._shards = ShardSealWatcher(term, retrain)
         self._silence = term.silence_histories.pop(self._key, SilenceHistory())
 
     @property

@@ -32,7 +32,7 @@ class SealState(enum.Enum):
     """A reseal has found other files. The attempt continues with a new machine once that seal is stored."""
 
 
-class ShardWatcher:
+class ShardSealWatcher:
     """Call `wait_for_listings`, then keep `run` running. No method writes to the store, so any may be cancelled."""
 
     def __init__(self, term: LeaderTerm, retrain: Retrain) -> None:
