@@ -115,7 +115,9 @@ def simulate_hours(hours, settings):
         profiles = build_profiles(measure_columns(moments, row_count), modes, names)
         indices = np.arange(numeric_count - 1, len(names))
         segments = measure_segments(SegmentSums(1.0, 1.0, indices, [], values[[-1, *indices]].ravel()), names, 1.0)
-        check = check_default_values(profiles, accepted_profiles, served_point, settings.gate_max_loss_increase)
+        check = check_default_values(
+            profiles, accepted_profiles, served_point, settings.gate_max_loss_increase, has_ranges=False
+        )
         if not (check := check or check_segments(segments, accepted_segments, settings)):
             served = dict(zip(keys, point, strict=True))
             accepted_segments = accept_segments(segments, accepted_segments)

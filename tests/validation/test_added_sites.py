@@ -1,5 +1,7 @@
 """A site or shard that the compared snapshots lack changes a column's moments, which is no default value."""
 
+import re
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -10,7 +12,10 @@ from tests.validation.trainer import Hour, Trainer
 
 ROW_COUNT = 8000
 ABSENCES = pytest.mark.parametrize("absence", ["suspended", "down", "down from the start", "new"])
-INFERS_DEFAULT = expect_known_issue("the share of an extreme is inferred from moments that the added rows move")
+NEW_VALUES = expect_known_issue("the new site's values, which the clicks do not follow, make the model worse elsewhere")
+RETURNS = pytest.mark.parametrize(
+    "absence", ["suspended", "down", *(pytest.param(name, marks=NEW_VALUES) for name in ("down from the start", "new"))]
+)
 DISTRIBUTIONS = {
     "wide": lambda values: 1.3 + 4.4 * values,
     "wide integers": lambda values: np.round(1.3 + 4.4 * values),
@@ -34,7 +39,7 @@ def build_hour(number, sites, distribution=DISTRIBUTIONS["wide"], has_counts=Fal
 
 def check_no_default_value(result):
     findings = result.violations, result.skipped
-    check_expectation("default value" not in str(findings), findings)
+    check_expectation(not re.search("default value|accepted range", str(findings)), findings)
     assert findings == ([], {})
 
 
@@ -53,8 +58,7 @@ def publish_hours_without_site(absence, window=1, **options):
     return trainer, hours
 
 
-@INFERS_DEFAULT
-@ABSENCES
+@RETURNS
 @pytest.mark.parametrize("name", DISTRIBUTIONS)
 def test_an_added_site_with_another_distribution_has_no_default_value(absence, name):
     trainer, hours = publish_hours_without_site(absence, distribution=DISTRIBUTIONS[name])
@@ -63,28 +67,25 @@ def test_an_added_site_with_another_distribution_has_no_default_value(absence, n
         check_no_default_value(trainer.run_retrain(hours))
 
 
-@INFERS_DEFAULT
-@ABSENCES
+@RETURNS
 def test_a_window_with_an_added_site_skips_no_snapshot(absence):
     trainer, hours = publish_hours_without_site(absence, window=3)
     result = trainer.run_retrain([*hours, build_hour(3, "abc"), build_hour(4, "abc")])
     check_no_default_value(result)
 
 
-@INFERS_DEFAULT
+@expect_known_issue("the share of an extreme is inferred from moments that the added rows move")
 def test_a_first_window_with_an_added_site_is_published():
     result = Trainer(window=3).run_retrain([build_hour(0, "ab"), build_hour(1, "ab"), build_hour(2, "abc")])
     check_no_default_value(result)
 
 
-@INFERS_DEFAULT
 def test_a_shard_that_returns_to_a_known_site_has_no_default_value():
     trainer, _ = publish_hours_without_site("down")
     hour = build_hour(3, "abc")
     shard = hour.sites.pop("c")
     hour.sites["b"] = {name: np.concatenate([values, shard[name]]) for name, values in hour.sites["b"].items()}
-    violations = trainer.run_retrain([hour]).violations
-    check_expectation("default value" not in str(violations), violations)
+    assert trainer.run_retrain([hour]).violations == ["site 'c' has no rows, and had 33% of those of a recent snapshot"]
 
 
 @ABSENCES
@@ -95,7 +96,7 @@ def test_a_default_value_is_rejected_in_the_hour_that_adds_a_site(absence, has_c
     hour = build_hour(3, "abc", has_counts=has_counts)
     for site in sites:
         hour.sites[site]["x"][::stride] = -99
-    assert "'x' has a default value: it is -99" in "".join(trainer.run_retrain([hour]).violations)
+    assert "'x' is outside its accepted range" in "".join(trainer.run_retrain([hour]).violations)
 
 
 @ABSENCES
@@ -104,24 +105,23 @@ def test_a_rare_default_value_is_rejected_beside_an_added_site_and_an_opposite_o
     trainer, _ = publish_hours_without_site(absence, has_counts=True)
     hour = build_hour(3, "abc", has_counts=True)
     hour.sites["c"]["x"][::8], hour.sites["c"]["x"][1] = -99, 99
-    assert "'x' has a default value: it is -99" in "".join(trainer.run_retrain([hour]).violations)
+    assert "'x' is outside its accepted range" in "".join(trainer.run_retrain([hour]).violations)
 
 
-@expect_known_issue("the baseline has only the moments of the last accepted snapshot, which lacks the site")
 def test_a_resumed_site_may_keep_the_distant_constant_that_it_had_before():
     def fill_column(values):
         return np.full_like(values, -99)
 
     trainer, _ = publish_hours_without_site("suspended", distribution=fill_column)
-    violations = trainer.run_retrain([build_hour(3, "abc", fill_column)]).violations
-    check_expectation(violations == [], violations)
+    assert trainer.run_retrain([build_hour(3, "abc", fill_column)]).violations == []
 
 
 def test_a_default_value_is_rejected_while_a_site_with_the_same_constant_is_suspended():
     trainer, _ = publish_hours_without_site("suspended", distribution=lambda values: np.full_like(values, -99))
+    trainer.context = replace(trainer.context, suspended_sites=("c",))
     hour = build_hour(3, "ab")
     hour.sites["a"]["x"][::3] = -99
-    assert "'x' has a default value: it is -99" in "".join(trainer.run_retrain([hour]).violations)
+    assert "'x' is outside its accepted range" in "".join(trainer.run_retrain([hour]).violations)
 
 
 @ABSENCES
@@ -129,4 +129,4 @@ def test_a_frequent_default_value_is_rejected_beside_an_added_site_and_an_opposi
     trainer, _ = publish_hours_without_site(absence, has_counts=True)
     hour = build_hour(3, "abc", has_counts=True)
     hour.sites["c"]["x"][::3], hour.sites["c"]["x"][1] = -99, 99
-    assert "'x' has a default value: it is -99" in "".join(trainer.run_retrain([hour]).violations)
+    assert "'x' is outside its accepted range" in "".join(trainer.run_retrain([hour]).violations)

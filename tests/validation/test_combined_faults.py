@@ -65,7 +65,7 @@ def test_one_outlier_does_not_hide_a_default_value(outlier):
     hours = [build_hour(0), build_hour(1)]
     hours[1].sites["site"]["x"][::5] = -99
     hours[1].sites["site"]["x"][1] = outlier
-    assert "'x' has a default value: it is -99" in "".join(list_violations(hours))
+    assert "'x' is outside its accepted range" in "".join(list_violations(hours))
 
 
 @pytest.mark.parametrize("filling_code", [0, 1], ids=["most frequent", "second most frequent"])

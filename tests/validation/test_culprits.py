@@ -7,7 +7,7 @@ from scipy.special import expit
 
 from testing.known_issues import check_expectation, expect_known_issue
 from tests.validation.site_hours import build_hour, start_trainer
-from tests.validation.trainer import Hour, Trainer, change_column
+from tests.validation.trainer import Hour, Trainer, change_column, override_hour
 
 
 def set_non_click_cell(hour, name, value):
@@ -71,26 +71,24 @@ def test_an_hour_whose_shifted_column_harms_the_other_hours_is_unfit(transform):
     assert (result.violations, list(result.skipped)) == ([], ["hour-6"])
 
 
-SHARED_SHIFT = expect_known_issue("a shift that the next snapshot shares is accepted")
-
-
-@pytest.mark.parametrize("hour_count", [1, pytest.param(2, marks=SHARED_SHIFT), pytest.param(3, marks=SHARED_SHIFT)])
-def test_a_published_hour_with_a_shifted_column_is_skipped_once_the_column_has_returned(hour_count):
+@pytest.mark.parametrize("hour_count", [1, 2, 3])
+def test_hours_with_a_shifted_column_are_rejected_and_skipped_once_the_column_has_returned(hour_count):
     trainer, hours = start_trainer(window=4)
     for number in range(6, 6 + hour_count):
         hours.append(change_column(build_hour(number), "relevance", lambda values: values + 273.15))
-        assert trainer.run_retrain(hours).violations == []
+        assert "'relevance' is outside its accepted range" in str(trainer.run_retrain(hours).violations)
     result = trainer.run_retrain([*hours, build_hour(6 + hour_count)])
-    check_expectation((result.violations, len(result.skipped)) == ([], hour_count), result.skipped)
+    assert (result.violations, len(result.skipped)) == ([], hour_count)
     assert result.model.coefficients[result.model.feature_names.index("relevance")] == pytest.approx(1, abs=0.1)
 
 
-def test_a_shift_that_fills_the_window_is_accepted():
+def test_a_shift_that_fills_the_window_needs_one_override():
     trainer, hours = start_trainer(window=3)
     for number in range(6, 10):
         hours.append(change_column(build_hour(number), "relevance", lambda values: values + 273.15))
         result = trainer.run_retrain(hours)
-        assert (result.violations, result.skipped) == ([], {})
+        assert (len(result.violations), result.skipped) == (number == 6, {})
+        trainer.publish_result(result)
     assert result.query.score_ages == [0]
 
 
@@ -101,6 +99,9 @@ def test_other_columns_are_judged_by_the_last_hour_while_a_shift_lasts():
         labels = generator.random(10_000) < expit(x + y - 2)
         columns = {"x": x + (20 if number >= 4 else 10), "y": y if number < 7 else np.full(10_000, -1.0)}
         hours.append(Hour(number, {"site": columns | {"label": labels}}))
+        if number == 4:
+            override_hour(trainer, hours, "'x' is outside its accepted range")
+            continue
         violations = trainer.run_retrain(hours).violations
         assert ["column 'y' has a default value" in item for item in violations] == [True] * (number == 7)
 

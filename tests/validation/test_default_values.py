@@ -1,5 +1,7 @@
 """A column that turns into one new value makes its snapshot unfit. Columns that are constant for a reason do not."""
 
+import re
+
 import numpy as np
 import pytest
 from scipy.special import expit
@@ -35,7 +37,10 @@ def test_a_newest_hour_with_a_default_value_needs_one_override(window, value, sh
         hours.append(build_hour(number, "visit_count", value, share * (number in (3, 4))))
         result = trainer.run_retrain(hours)
         message = "; ".join(result.violations)
-        assert f"'visit_count' has a default value: it is {value} in" in message if number == 3 else not message
+        cause = f"has a default value: it is {value} in"
+        if share < 0.8:
+            cause = f"is outside .* it spans {value} to" if window == 1 else "has other units or extreme cells"
+        assert re.search(f"'visit_count' {cause}", message) if number == 3 else not message
         trainer.publish_result(result)
 
 

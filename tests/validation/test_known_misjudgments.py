@@ -23,7 +23,9 @@ def test_one_hour_in_former_units_does_not_discard_the_window():
         values = generator.normal(size=10_000)
         hours.append(build_hour(number, generator, 5 * values + 15 + 273 * (number in (4, 5, 6, 7, 9)), 0.8 * values))
     for count in range(1, 9):
-        assert not trainer.run_retrain(hours[:count]).violations
+        result = trainer.run_retrain(hours[:count])
+        assert bool(result.violations) == (count == 5)
+        trainer.publish_result(result)
     trainer.run_retrain(hours[:9])
     assert compute_log_loss(trainer.model, hours[9]) < 0.5
 

@@ -25,13 +25,9 @@ def insert_default(values):
     ("name", "transform"),
     [
         pytest.param("flag", np.zeros_like, marks=expect_known_issue("it equals a campaign that has ended")),
-        pytest.param("relevance", insert_default, marks=expect_known_issue("the default is in under 2% of the rows")),
+        ("relevance", insert_default),
         ("relevance", lambda values: np.where(np.arange(ROW_COUNT) % 250 == 0, -999.0, values)),
-        pytest.param(
-            "relevance",
-            lambda values: insert_default(values - 0.2),
-            marks=expect_known_issue("the default is in under 2% of the rows"),
-        ),
+        ("relevance", lambda values: insert_default(values - 0.2)),
         pytest.param(
             "relevance", lambda values: 100 * values, marks=expect_known_issue("a window of one may change its units")
         ),
@@ -49,14 +45,13 @@ def test_hour_with_a_faulty_column_is_rejected(name, transform):
     check_expectation(result.violations, f"published with a log-loss that is {increase:.1%} higher")
 
 
-@expect_known_issue("modes and the sums of a window's columns are float32")
 def test_a_column_that_varied_beyond_float32_may_not_become_constant():
     trainer, hours = Trainer(window=1), [build_hour(number) for number in range(3)]
     for hour in hours[:2]:
         change_column(hour, "relevance", lambda values: 1e8 + np.round(values))
         assert trainer.run_retrain([hour]).violations == []
     result = trainer.run_retrain([change_column(hours[2], "relevance", lambda values: np.full_like(values, 1e8 + 3))])
-    check_expectation(result.violations, "published")
+    assert result.violations
 
 
 def test_a_rare_distant_value_that_the_clicks_follow_is_no_default():

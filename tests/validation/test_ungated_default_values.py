@@ -4,7 +4,6 @@ import numpy as np
 from msgspec.structs import replace
 from scipy.special import expit
 
-from testing.known_issues import check_expectation, expect_known_issue
 from tests.validation.trainer import Hour, Trainer
 
 ROW_COUNT = 20_000
@@ -32,7 +31,5 @@ def test_value_that_the_ungated_hour_has_introduced_is_accepted():
     assert find_violations_after_ungated_hour(True) == []
 
 
-@expect_known_issue("an ungated publication clears the accepted profiles")
 def test_new_default_value_is_rejected_after_an_ungated_hour():
-    violations = find_violations_after_ungated_hour(False)
-    check_expectation("default value" in str(violations), violations)
+    assert "'x' is outside its accepted range" in str(find_violations_after_ungated_hour(False))

@@ -103,7 +103,9 @@ class Trainer:
         settings, names, reference, update = self.settings, window[0].feature_names, None, None
         review = self.create_review(window, context)
         state = create_state(settings, names, initial_model=self.model, published_model=self.model, previous=None)
-        state = replace(state, snapshot_query=review.build_query(settings))
+        state = replace(
+            state, snapshot_query=review.build_query(settings), accepted_ranges=review.build_accepted_ranges(state)
+        )
         sources = [(age, site, rows) for age, hour in enumerate(window) for site, rows in hour.splits.items()]
         splits = [
             (site, WeightedRows(index, rows, compute_decay(age, settings.half_life), age))

@@ -97,6 +97,8 @@ class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_default
     """The same for the id fields."""
     id_gains: NamedTable | None = None
     """See `accept_fields`."""
+    ranges: NamedTable | None = None
+    """See `accept_ranges`."""
 
     def retire_sites(self, sites: Collection[str | None]) -> "Baseline":
         return replace(

@@ -31,3 +31,8 @@ def measure_columns(moments: ColumnMoments, effective_size: float) -> ColumnStat
     z_scores = np.where(np.isfinite(correlations), correlations, 0.0) * np.sqrt(effective_size)
     gains = np.maximum(z_scores**2 - _NOISE_SCORE**2, 0.0) / (2 * effective_size * compute_entropy(click_rate))
     return ColumnStatistics(moments, click_rate, covariances, z_scores, gains)
+
+
+def compute_margin_cost(click_rate: float) -> float:
+    """Return the relative increase of the log-loss for an error of variance 1 in the margins."""
+    return click_rate * (1 - click_rate) / 2 / compute_entropy(click_rate) if 0 < click_rate < 1 else 0.0

@@ -64,14 +64,6 @@ def _are_opposite(first: np.ndarray, second: np.ndarray) -> bool:
     return False
 
 
-def has_shifted_column(newest: ColumnStatistics, earlier_means: np.ndarray | None, max_increase: float) -> bool:
-    """Return whether `find_displaced_columns` may find the snapshot once a newer one has returned to the means."""
-    if earlier_means is None:
-        return False
-    shifts, deviations = np.abs(newest.moments.means - earlier_means), np.sqrt(newest.moments.variances)
-    return bool(((shifts > _MIN_DISTANCE_RATIO * deviations) & (newest.gains > max_increase)).any())
-
-
 @np.errstate(all="ignore")
 def find_displaced_columns(
     snapshots: Mapping[int, ColumnStatistics],

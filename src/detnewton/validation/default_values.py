@@ -17,7 +17,7 @@ from detnewton.id_optimizer.field_sums import NULL_HASH, FieldSums
 from detnewton.numerics.metrics import compute_entropy
 from detnewton.numerics.moments import find_two_valued_columns
 from detnewton.optimizer.statistics.column_modes import ColumnModes
-from detnewton.validation.column_statistics import ColumnStatistics
+from detnewton.validation.column_statistics import ColumnStatistics, compute_margin_cost
 from detnewton.validation.named_table import NamedTable, build_named_table, select_fields
 
 _MIN_COMMON_SHARE = 0.25
@@ -28,6 +28,7 @@ _MIN_SENTINEL_SHARE, _MIN_SENTINEL_DISTANCE = 0.02, 10.0
 """A value that is this many accepted deviations from the mean erases the slope, even in a minority of the rows."""
 _MIN_SENTINEL_VARIANCE_RATIO = 0.9
 """Of the variance that it would cause. Cells that are spread up to the extreme cause less."""
+_FLOAT32_RESOLUTION = 2.0**-21
 _MAX_AGE = 168
 """The number of accepted snapshots for which a majority value is remembered."""
 
@@ -85,6 +86,10 @@ def build_profiles(statistics: ColumnStatistics, modes: ColumnModes, feature_nam
     first, second = np.where(is_high, [moments.maxima, moments.minima], [moments.minima, moments.maxima])
     exact_shares = 1 - (moments.means - first) / np.where(first == second, 1.0, second - first)
     values, shares = np.where(is_exact, [first, exact_shares], [values, shares])
+    # Modes and a window's extremes are float32, in which the values of such a column look equal.
+    is_unresolved = (moments.variances > 0) & (np.sqrt(moments.variances) < _FLOAT32_RESOLUTION * np.abs(moments.means))
+    values, shares = np.where(is_unresolved, np.nan, values), np.where(is_unresolved, 0.0, shares)
+    is_exact &= ~is_unresolved
     common_values = np.where([shares >= _MIN_COMMON_SHARE, is_exact], [values, second], np.nan)
     spreads = moments.minima, moments.maxima, moments.means, np.sqrt(moments.variances), statistics.gains
     fields = [np.array([*spreads, values, shares, shares - margins * ~is_exact, *common_values])]
@@ -100,7 +105,7 @@ def build_profiles(statistics: ColumnStatistics, modes: ColumnModes, feature_nam
         fields.append(np.array([*[np.nan] * 4, gain, mode, share, share, *common_hashes]))
     with np.errstate(over="ignore"):  # Values are compared with stored ones, so they are rounded alike.
         arrays = np.column_stack(fields).astype(np.float32).astype(np.float64)
-    margin_cost = _compute_margin_cost(click_rate)
+    margin_cost = compute_margin_cost(click_rate)
     is_category = np.pad(is_category, (0, len(mode_names)))
     return ColumnProfiles._make([[*feature_names, *mode_names], *arrays, mode_names, is_category, margin_cost])
 
@@ -112,7 +117,7 @@ def build_id_profiles(sums: FieldSums, field_penalties: dict[str, float], click_
     """
     field_names, penalties = list(field_penalties), np.array(list(field_penalties.values()))
     _, hashes, shares = sums.modes.get_entries().astype(np.float64)
-    unknown, margin_cost = np.full(len(field_names), np.nan), _compute_margin_cost(click_rate)
+    unknown, margin_cost = np.full(len(field_names), np.nan), compute_margin_cost(click_rate)
     first_order_gains = 2 * penalties / compute_entropy(click_rate) * (shares < _MIN_CATEGORY_SHARE)
     return ColumnProfiles(
         names=field_names,
@@ -151,19 +156,23 @@ def _find_missing_columns(profiles: ColumnProfiles) -> np.ndarray:
     return np.asarray(is_constant & np.array([f"{name}=missing" in full_names for name in profiles.names], bool))
 
 
-def _compute_margin_cost(click_rate: float) -> float:
-    return click_rate * (1 - click_rate) / 2 / compute_entropy(click_rate) if 0 < click_rate < 1 else 0.0
-
-
 @np.errstate(all="ignore")
 def check_default_values(
-    profiles: ColumnProfiles, table: NamedTable | None, served_point: np.ndarray | None, max_increase: float
+    profiles: ColumnProfiles,
+    table: NamedTable | None,
+    served_point: np.ndarray | None,
+    max_increase: float,
+    has_ranges: bool,
 ) -> FailedCheck | None:
-    """`table` is from `accept_profiles`. `served_point` has the features' coefficients in the model in service."""
+    """`table` is from `accept_profiles`. `served_point` has the features' coefficients in the model in service.
+
+    With `has_ranges`, `accepted_ranges.check_rows_in_range` measures the harm of a value that is not in most rows.
+    """
     accepted = _Accepted(*select_fields(table, profiles.names, len(_Accepted._fields)))
     is_dominant = profiles.mode_share_bounds > (1 + accepted.mode_shares) / 2
     is_dominant &= _find_new_values(profiles.modes, accepted)
     sentinels, sentinel_shares = _find_sentinels(profiles, accepted)
+    sentinels = np.where(has_ranges, np.nan, sentinels)
     values, shares = np.where(is_dominant, [profiles.modes, profiles.mode_shares], [sentinels, sentinel_shares])
     is_replaced = _find_new_values(values, accepted) & ~(accepted.change_ages < _MAX_AGE)
     coefficients = np.zeros(len(profiles.names))

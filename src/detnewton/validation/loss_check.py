@@ -23,6 +23,8 @@ _MIN_HELD_OUT_CLICK_COUNT = 30
 _CREDIT_MARGIN_SHARE = 2 / _DEVIATION_COUNT
 _MAX_INTERCEPT_GAIN = 0.99
 _MIN_COPY_RATIO = 2.0
+_ROUNDING_SHARE = 1e-9
+"""A difference of two sums that is below this share of them is a rounding error."""
 _MIN_ROWS_PER_PARAMETER, _MAX_ROW_FALL = 4.0, 10.0
 """A table with one row for each category always has that few rows, so their count must also have fallen."""
 _MAX_OVERCOUNT_SHARE = 1 / 3
@@ -76,7 +78,7 @@ class LossComparison:
         return self.id_parameter_count / max(self.parameter_count, 1.0)
 
     @cached_property
-    def _weight_sum(self) -> float:
+    def weight_sum(self) -> float:
         return sum(float(values[:2].sum()) for values in self.sums.snapshots.values())
 
     @cached_property
@@ -174,7 +176,18 @@ class LossComparison:
 
     def bound_change(self, ages: Collection[int]) -> float:
         """Return a lower bound on the relative change of the log-loss on the traffic of the snapshots `ages`."""
-        parts = {age: values for age, values in self.sums.snapshots.items() if age in ages}
+        return self._bound_parts({age: values for age, values in self.sums.snapshots.items() if age in ages})
+
+    def bound_change_in_range(self) -> float:
+        """Return a lower bound on the relative change of the log-loss on the rows within the accepted ranges."""
+        parts = {}
+        for age, values in self.sums.snapshots.items():
+            difference = values - self.sums.outliers.get(age, 0.0)
+            if (difference > _ROUNDING_SHARE * values).all():
+                parts[age] = difference
+        return self._bound_parts(parts)
+
+    def _bound_parts(self, parts: dict[int, np.ndarray]) -> float:
         if not parts or (losses := compute_losses(np.sum(list(parts.values()), axis=0))) is None:
             return -1.0
         return self._compute_lower_bound(parts, losses)
@@ -198,7 +211,7 @@ class LossComparison:
         """
         if not self.id_parameter_count or self.volume_ratio >= 1:
             return 0.0
-        return (1 - self.volume_ratio) * float(self.sums.divergences.sum()) / self._weight_sum
+        return (1 - self.volume_ratio) * float(self.sums.divergences.sum()) / self.weight_sum
 
     def bound_omitted_feature_loss(self) -> float:
         """Return the relative increase of the log-loss of the model in service if it had only the candidate's inputs.
@@ -208,7 +221,7 @@ class LossComparison:
         if self.sums.correction_sums is None or not self.window.current:
             return 0.0
         noise = self.input_change.parameter_share * self.served_optimism / 2
-        return max(0.0, float(self.sums.correction_sums[0]) / self._weight_sum - noise) / self.window.current
+        return max(0.0, float(self.sums.correction_sums[0]) / self.weight_sum - noise) / self.window.current
 
     def _estimate_intercept_ratio(self, current_loss: float) -> float:
         """Return `current_loss` over that with a refitted intercept, if the miscalibration may not exist in service.
@@ -217,7 +230,7 @@ class LossComparison:
         The divergence of the two click rates is the gain of a constant model. Varying predictions have less curvature,
         so they need a larger shift and gain more.
         """
-        predicted_rate, curvature = (value / self._weight_sum for value in self.sums.current_moments)
+        predicted_rate, curvature = (value / self.weight_sum for value in self.sums.current_moments)
         change, rate = self.input_change, self.window.click_rate
         if not ((change.absent_columns or change.adds_offset) and 0 < predicted_rate < 1 and curvature > 0):
             return 1.0
@@ -236,7 +249,7 @@ class LossComparison:
         """
         if self.optimism <= self.served_optimism:
             return 0.0
-        divergence, gain = (float(value) / self._weight_sum for value in self.sums.divergences)
+        divergence, gain = (float(value) / self.weight_sum for value in self.sums.divergences)
         relative_deviation = math.sqrt(2 / max(self.parameter_count, 1.0))
         noise = (self.optimism + self.served_optimism) / 2 * (1 + _DEVIATION_COUNT * relative_deviation)
         discount = (noise / gain) ** 2 if gain > noise else 1.0

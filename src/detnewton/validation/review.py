@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from detnewton.formats.codec import compute_digest, encode_value
@@ -14,6 +15,7 @@ from detnewton.formats.snapshot_manifest import SnapshotManifest
 from detnewton.formats.snapshot_pattern import find_last_period, is_wrapping
 from detnewton.model.encoding import Encoding, group_feature_names
 from detnewton.optimizer.responses import Response, get_part_key
+from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.statistics.column_modes import ColumnModes, combine_modes
 from detnewton.optimizer.statistics.loss_sums import LossSums, combine_losses
 from detnewton.optimizer.statistics.served_sums import ServedSums, combine_served_sums
@@ -25,6 +27,7 @@ from detnewton.optimizer.statistics.snapshot_sums import (
     combine_scores,
 )
 from detnewton.optimizer.update import Update
+from detnewton.validation.accepted_ranges import build_range_bounds
 from detnewton.validation.baseline import Baseline
 from detnewton.validation.ledger import compute_snapshot_key, get_snapshot_key
 from detnewton.validation.named_table import NamedTable
@@ -65,8 +68,6 @@ class ColumnDecision(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """By age, for the snapshots that have any."""
     profiles: NamedTable | None = None
     """The next `Baseline.profiles`."""
-    older_profiles: NamedTable | None = None
-    """`profiles` without the newest snapshot, if it has a shifted column, so that the next window judges it again."""
     value_checks: list[FailedCheck] = []
     """The newest snapshot's default values, and its contradiction of a majority."""
     newest_means: NamedTable | None = None
@@ -115,6 +116,12 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
             self._list_ages(set(self.baseline.accepted_keys)) if settings.gate else ungated_ages,
             self._list_ages(set(self.baseline.compatible_keys)) if settings.window > 1 else [],
         )
+
+    def build_accepted_ranges(self, state: OptimizerState) -> np.ndarray | msgspec.UnsetType:
+        """Return `OptimizerState.accepted_ranges`."""
+        if self.baseline.ranges is None or state.current_point is None or not state.settings.gate:
+            return msgspec.UNSET
+        return build_range_bounds(self.baseline, state.feature_names)
 
     def get_content_keys(self) -> list[str]:
         return self.content_keys or self.keys

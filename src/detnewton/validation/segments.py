@@ -149,7 +149,9 @@ def check_missing_clicks(
     is_harmful &= group_harms > settings.gate_max_loss_increase
     if not is_harmful.any():
         return None
-    index = int((harms * is_harmful).argmax())
+    # A category and the complement of the only other one have equal harms, up to rounding. Categories come first.
+    harms *= is_harmful
+    index = int(np.isclose(harms, harms.max(), rtol=1e-4, atol=0).argmax())
     return _build_check("missing", segments, index, expected, int(is_certain[groups == groups[index]].sum()) - 1)
 
 

@@ -24,12 +24,12 @@ from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.statistics.loss_sums import LossField
 from detnewton.optimizer.statistics.snapshot_sums import ScoreSums, combine_scores
 from detnewton.optimizer.update import Update
+from detnewton.validation.accepted_ranges import accept_ranges, check_rows_in_range, check_shifted_columns
 from detnewton.validation.baseline import ServedFit, TrainedSnapshot, append_statistics, has_same_rows
 from detnewton.validation.column_statistics import ColumnStatistics, measure_columns
 from detnewton.validation.contradictions import (
     check_against_peers,
     find_displaced_columns,
-    has_shifted_column,
     vote_on_labels,
 )
 from detnewton.validation.culprits import find_dominant_snapshots, find_harmful_changes
@@ -171,7 +171,8 @@ class _WindowValidator:
 
     def validate_optimum(self, field_fits: FieldFits | None) -> WindowValidation:
         """The new baseline accepts the newest snapshot even if it fails: only an override can then publish it."""
-        review, baseline, settings = self._review, self._baseline, self._settings
+        review, baseline, settings, state = self._review, self._baseline, self._settings, self._update.state
+        assert state.moments is not None
         id_checks, id_profiles = self._validate_id_fields(field_fits) if field_fits else ([], baseline.id_profiles)
         information_checks, id_gains = self._validate_id_information(field_fits) if field_fits else ([], None)
         observations, peers, traffic = self._validate_older_snapshots()
@@ -191,13 +192,15 @@ class _WindowValidator:
             if comparison and not checks:
                 self._validate_loss_increase(comparison, loss_check)
             checks.insert(0, loss_check)
+        elif has_current and settings.gate and all(check.measure is not GateMeasure.COLUMN_SCALE for check in checks):
+            checks += self._validate_ranges(is_rejected=bool(checks))
         report = build_report(self._update, settings, comparison, checks)
         absent_sites = {check.site for check in checks if check.measure is GateMeasure.SITE_SHARE}
         baseline = replace(baseline, traffic=traffic).retire_sites(absent_sites)
         click_count = self._window.effective_click_count
         compatible_keys = [] if self._columns.changes_units else baseline.compatible_keys
-        older_profiles = None if checks else self._columns.older_profiles
-        deferred_ages = {0} if older_profiles else set()
+        has_new_values = any(check.measure is GateMeasure.COLUMN_SCALE for check in checks)
+        uncapped_columns = list(comparison.sums.outlier_weights) if comparison and has_new_values else []
         segments = baseline.segments
         for age in self._list_fit_ages(observations):
             if measured := observations[age].segments:
@@ -205,20 +208,21 @@ class _WindowValidator:
         baseline = replace(
             baseline,
             segments=segments if settings.gate else None,
-            profiles=older_profiles or self._columns.profiles,
+            profiles=self._columns.profiles,
+            ranges=accept_ranges(
+                baseline.ranges, state.moments, state.feature_names, len(self._totals), uncapped_columns
+            ),
             id_profiles=id_profiles if settings.gate else baseline.id_profiles,
             id_gains=id_gains if settings.gate else baseline.id_gains,
             traffic=append_statistics(baseline.traffic, newest),
-            accepted_keys=self._add_keys(baseline.accepted_keys, observations.keys() - deferred_ages),
+            accepted_keys=self._add_keys(baseline.accepted_keys, set(observations)),
             effective_click_counts=[*baseline.effective_click_counts, click_count][-RECENT_SNAPSHOT_COUNT:],
             scales=self._columns.scales,
             provisional_columns=self._columns.provisional_columns,
             are_scales_stale=settings.window == 1 and bool(baseline.scales),
             is_lost=False,
             served=self._summarize_fit(),
-            compatible_keys=self._add_keys(
-                compatible_keys, {*review.build_query(settings).column_ages} - deferred_ages
-            ),
+            compatible_keys=self._add_keys(compatible_keys, {*review.build_query(settings).column_ages}),
         )
         violations = [check.message for check in checks]
         return WindowValidation(
@@ -243,6 +247,26 @@ class _WindowValidator:
         if self._verdicts:
             raise UnfitSnapshotsError(self._verdicts, self._are_unfit_snapshots_complete())
         return []
+
+    def _validate_ranges(self, is_rejected: bool) -> list[FailedCheck]:
+        """Return the check if the newest snapshot's values outside the accepted ranges do harm, or raise for others'.
+
+        With `is_rejected`, the newest snapshot has failed another check, so no older one is blamed.
+        """
+        baseline, comparison = self._baseline, self._comparison
+        if baseline.ranges is None or comparison is None:
+            return []
+        if violation := check_rows_in_range(baseline, comparison, self._update):
+            if 0 in violation.culprit_ages:
+                return [violation.check]
+            if is_rejected:
+                return []
+            for age in sorted(set(violation.culprit_ages).intersection(self._list_unaccepted_ages())):
+                self._add_verdict(age, f"in its window, {violation.check.message}", depends_on_columns=True)
+            if self._verdicts:
+                raise UnfitSnapshotsError(self._verdicts, self._are_unfit_snapshots_complete())
+        check = check_shifted_columns(baseline, comparison, self._update)
+        return [check] if check else []
 
     def _are_unfit_snapshots_complete(self) -> bool:
         """A verdict on a part of a snapshot's rows may not hold once the others can be read."""
@@ -440,7 +464,7 @@ class _WindowValidator:
             for age in self._list_fit_ages(moments)
         }
         checks = [] if self._baseline.traffic else self._validate_labels(statistics)
-        max_increase, names = self._settings.gate_max_loss_increase, state.feature_names
+        names = state.feature_names
         profiles = {age: build_profiles(item, review.modes[age], names) for age, item in statistics.items()}
         default_checks = self._validate_default_values(profiles, table, state.current_point)
         if not (decision.changes_units or review.failed_check):
@@ -449,8 +473,6 @@ class _WindowValidator:
             self._validate_displacements({age: statistics[age] for age in self._list_fit_ages(statistics)})
         for age in self._list_fit_ages(profiles.keys() - {0}):
             table = accept_profiles(profiles[age], table)
-        if len(review.keys) > 1 and has_shifted_column(statistics[0], get_accepted_means(table, names), max_increase):
-            decision = replace(decision, older_profiles=table)
         return replace(decision, profiles=accept_profiles(profiles[0], table), value_checks=checks)
 
     def _validate_default_values(
@@ -458,7 +480,12 @@ class _WindowValidator:
     ) -> list[FailedCheck]:
         """Add the verdicts of the older snapshots, and return the failed check of the newest, if any."""
         max_increase, checks, profiles = self._settings.gate_max_loss_increase, [], ignore_later_columns(profiles)
-        check_profiles = partial(check_default_values, served_point=served_point, max_increase=max_increase)
+        check_profiles = partial(
+            check_default_values,
+            served_point=served_point,
+            max_increase=max_increase,
+            has_ranges=self._baseline.ranges is not None,
+        )
         peer_checks = {} if table else check_against_peers(profiles, accept_profiles, check_profiles)
         for age, item in profiles.items():
             check = check_profiles(item, table) if table else peer_checks.get(age)

@@ -10,6 +10,7 @@ import numpy as np
 from detnewton.numerics.layout import MAX_MARGIN
 from detnewton.numerics.metrics import MarginBins, split_by_class, sum_by_class
 from detnewton.numerics.row_block import RowBlock
+from detnewton.optimizer.statistics.outlier_rows import RangeCheck, find_outlier_rows
 from detnewton.optimizer.statistics.row_sample import RowSample
 
 SNAPSHOT_BINS = MarginBins(64, 1.0, 12.0)
@@ -53,15 +54,29 @@ class LossSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
     """The training weight of the clicks that are copies of another row of their block."""
     dispersion_sums: tuple[float, float] = (0.0, 0.0)
     """Of the rows with impression counts: their squared weighted residuals, and what independent impressions give."""
+    outliers: dict[int, np.ndarray] = {}
+    """The part of `snapshots` that is from rows with a feature outside its accepted range, if there are any."""
+    outlier_weights: dict[int, float] = {}
+    """See `OutlierRows.column_weights`."""
 
     def list_arrays(self) -> list[np.ndarray]:
         optional = [] if self.correction_sums is None else [self.correction_sums]
-        return [self.histograms, self.divergences, self.held_out, *self.snapshots.values(), *optional]
+        return [
+            self.histograms,
+            self.divergences,
+            self.held_out,
+            *self.snapshots.values(),
+            *self.outliers.values(),
+            *optional,
+        ]
 
-    def is_well_formed(self, snapshot_count: int, candidate_count: int, model_count: int) -> bool:
-        fields = self.held_out, *self.snapshots.values()
+    def is_well_formed(self, snapshot_count: int, candidate_count: int, model_count: int, feature_count: int) -> bool:
+        fields = self.held_out, *self.snapshots.values(), *self.outliers.values()
         return (
             all(0 <= age < snapshot_count for age in self.snapshots)
+            and self.outliers.keys() <= self.snapshots.keys()
+            and bool(self.outliers) == bool(self.outlier_weights)
+            and all(0 <= key < feature_count and 0 <= value < math.inf for key, value in self.outlier_weights.items())
             and len(self.histograms) == 2 * SNAPSHOT_BINS.count * candidate_count
             and len(self.divergences) == 2 * candidate_count
             and all(len(values) == LossField.LOSS + model_count for values in fields)
@@ -75,21 +90,32 @@ class LossSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
         """Return the sums without the other candidates'."""
         histograms = self.histograms.reshape(-1, 2 * SNAPSHOT_BINS.count)
         others = [LossField.LOSS + other for other in range(len(histograms)) if other != index]
-        snapshots = {age: np.delete(values, others) for age, values in self.snapshots.items()}
-        divergences = self.divergences.reshape(-1, 2)[index]
-        held_out = np.delete(self.held_out, others)
-        shared = self.correction_sums, self.current_moments, self.duplicate_click_weight, self.dispersion_sums
-        return LossSums(snapshots, held_out, histograms[index], divergences, *shared)
+        return msgspec.structs.replace(
+            self,
+            snapshots={age: np.delete(values, others) for age, values in self.snapshots.items()},
+            held_out=np.delete(self.held_out, others),
+            histograms=histograms[index],
+            divergences=self.divergences.reshape(-1, 2)[index],
+            outliers={age: np.delete(values, others) for age, values in self.outliers.items()},
+        )
+
+
+def _sum_by_age(parts: list[dict[int, np.ndarray]]) -> dict[int, np.ndarray]:
+    groups = defaultdict(list)
+    for part in parts:
+        for age, values in part.items():
+            groups[age].append(values)
+    return {age: np.sum(items, axis=0) for age, items in sorted(groups.items())}
 
 
 def combine_losses(parts: list[LossSums]) -> LossSums:
-    snapshot_parts = defaultdict(list)
+    outlier_weights = defaultdict[int, float](float)
     for part in parts:
-        for age, values in part.snapshots.items():
-            snapshot_parts[age].append(values)
+        for column, weight in part.outlier_weights.items():
+            outlier_weights[column] += weight
     correction_parts = [part.correction_sums for part in parts if part.correction_sums is not None]
     return LossSums(
-        {age: np.sum(items, axis=0) for age, items in sorted(snapshot_parts.items())},
+        _sum_by_age([part.snapshots for part in parts]),
         np.sum([part.held_out for part in parts], axis=0),
         np.sum([part.histograms for part in parts], axis=0),
         np.sum([part.divergences for part in parts], axis=0),
@@ -97,6 +123,8 @@ def combine_losses(parts: list[LossSums]) -> LossSums:
         tuple(np.sum([part.current_moments for part in parts], axis=0).tolist()),
         math.fsum(part.duplicate_click_weight for part in parts),
         tuple(np.sum([part.dispersion_sums for part in parts], axis=0).tolist()),
+        _sum_by_age([part.outliers for part in parts]),
+        dict(sorted(outlier_weights.items())),
     )
 
 
@@ -109,6 +137,7 @@ def sum_losses(
     candidate_count: int,
     center: float,
     corrections: np.ndarray | None,
+    range_check: RangeCheck | None,
 ) -> LossSums:
     """`margins` has one row for each model: those of the `sample`, then those of the block's held-out rows."""
     training_margins, held_out_margins = np.split(margins, [len(sample.rows)], axis=1)
@@ -122,6 +151,12 @@ def sum_losses(
     held_out_weights = split_by_class(block.labels[block.held_out_rows], decay * block.held_out_weights)
     # Soft labels may be a function of the features, so equal ones show no copies.
     click_rates = labels if block.has_impression_counts else labels == 1
+    outliers, outlier_weights = {}, dict[int, float]()
+    if range_check:
+        is_outlier, outlier_weights = find_outlier_rows(range_check, block, sample.rows, totals)
+        if outlier_weights:
+            arrays = training_margins, class_weights, np.broadcast_to(observation_weights, class_weights.shape)
+            outliers[age] = _sum_fields(*(values[:, is_outlier] for values in arrays))
     return LossSums(
         {age: _sum_fields(training_margins, class_weights, observation_weights)},
         _sum_fields(held_out_margins, held_out_weights, held_out_weights),
@@ -133,6 +168,8 @@ def sum_losses(
         _sum_dispersion(training_margins[0], labels, totals, weights / counts, decay)
         if block.has_impression_counts
         else (0.0, 0.0),
+        outliers,
+        outlier_weights,
     )
 
 

@@ -18,6 +18,7 @@ from detnewton.numerics.row_block import RowBlock
 from detnewton.numerics.split_rows import RowSlice, SliceSums, SplitRows
 from detnewton.optimizer.statistics.column_modes import ColumnModes, combine_modes, sample_repeated_values
 from detnewton.optimizer.statistics.loss_sums import SNAPSHOT_BINS, LossSums, combine_losses, sum_losses
+from detnewton.optimizer.statistics.outlier_rows import RangeCheck
 from detnewton.optimizer.statistics.row_sample import sample_rows
 from detnewton.optimizer.statistics.segment_sums import SegmentSums, combine_segments, sum_segments
 from detnewton.optimizer.statistics.served_sums import ServedSums, combine_served_sums
@@ -95,6 +96,9 @@ class ColumnSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
             [values[1:5], np.zeros_like(values[0]) if self.click_shifts is None else self.click_shifts]
         )
         minima, maxima, means, deviations, shifts = np.ldexp(mantissas, values[0].astype(np.int32))
+        # If float32 has merged the extremes of a varying column, `combine_moments` would take it for a constant.
+        spreads = deviations * (minima == maxima)
+        minima, maxima = minima - spreads, maxima + spreads
         vectors = means, deviations**2, means + shifts, minima, maxima
         return ColumnMoments(self.weight_sum, self.click_weight_sum, 0.0, *vectors), values[5:]
 
@@ -131,7 +135,10 @@ class SnapshotSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
         weight_sums = [item.weight_sum for item in scores] + [item.weight_sum for item in columns]
         model_count = candidate_count + has_current
         return (
-            (self.losses is None or self.losses.is_well_formed(query.snapshot_count, candidate_count, model_count))
+            (
+                self.losses is None
+                or self.losses.is_well_formed(query.snapshot_count, candidate_count, model_count, feature_count)
+            )
             and self.scores.keys() | self.modes.keys() <= set(query.score_ages)
             and all(item.is_well_formed(feature_count) for item in self.modes.values())
             and all(item.segments.is_well_formed(feature_count) for item in scores if item.segments)
@@ -257,7 +264,8 @@ class SnapshotAccumulator:
         base: np.ndarray,
         candidates: list[np.ndarray],
         current: list[np.ndarray],
-        corrections: np.ndarray | None = None,
+        corrections: np.ndarray | None,
+        range_check: RangeCheck | None,
     ) -> None:
         """The arrays are the block's margins. `current` has those of the model in service, if there is one."""
         if not self._sums_losses:
@@ -266,7 +274,7 @@ class SnapshotAccumulator:
         sample = sample_rows(block, self._stride if is_scored else self._window_stride)
         rows = np.append(sample.rows, block.held_out_rows)
         margins = np.array([array[rows] for array in (*candidates, *current)], np.float64)
-        losses = sum_losses(age, decay, block, sample, margins, len(candidates), center, corrections)
+        losses = sum_losses(age, decay, block, sample, margins, len(candidates), center, corrections, range_check)
         self._loss_parts.append((key, losses))
         if is_scored and len(sample.rows):
             values = np.array([array[sample.rows] for array in (block.weights, block.labels, base)], np.float64)
