@@ -37,6 +37,7 @@ ARGUMENTS = {
     "file_layouts": "--layouts zstd-nulls list --rows 8000 --features 3 --repeats 1",
     "frame_scoring": "--columns 3 --calls 1",
     "gate_changes": "--settings 1 --hours 1 --processes 1 --cells 100000 --first-seed 3 --changes 'dropped column'",
+    "gate_click_rates": "--settings 1 --hours 2 --processes 1",
     "gate_conflicts": "--weeks 1 --hours 1",
     "gate_errors": "--settings 1 --hours 2 --processes 1 --first-seed 1 --cells 400000",
     "gate_week": "--hours 4 --campaigns 5 --rows 30000",

@@ -56,6 +56,7 @@ def build_task(state: OptimizerState) -> RoundTask:
         score_center=compute_score_center(state.moments) if is_scored else None,
         held_out_unit=state.moments.weight_sum if settings.holdout_fraction > 0 else None,
         snapshot_query=state.snapshot_query,
+        accepted_ranges=state.accepted_ranges,
         added_offset=state.added_offset,
         scoring_query=plan.scoring_query,
         summary_query=query,

@@ -86,6 +86,7 @@ def restart_optimizer(
         feature_names=state.feature_names,
         current_point=state.current_point,
         snapshot_query=state.snapshot_query,
+        accepted_ranges=state.accepted_ranges,
         added_offset=state.added_offset,
         column_ranks=state.column_ranks,
         has_borderline_scoring_error=state.has_borderline_scoring_error,

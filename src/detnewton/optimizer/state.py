@@ -102,6 +102,8 @@ class OptimizerState(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     current_point: np.ndarray | None
     """The model in service, for the release gate."""
     snapshot_query: SnapshotQuery | msgspec.UnsetType = msgspec.UNSET
+    accepted_ranges: np.ndarray | msgspec.UnsetType = msgspec.UNSET
+    """See `RoundTask`."""
     added_offset: AddedOffset | msgspec.UnsetType = msgspec.UNSET
     column_ranks: list[int] | msgspec.UnsetType = msgspec.UNSET
     """Each feature's index in the published model, if that has another order."""

@@ -167,6 +167,8 @@ class RoundTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     held_out_unit: float | None = None
     """If set, the held-out rows are scored, with weights in this unit to keep their sums in float32's range."""
     snapshot_query: SnapshotQuery | msgspec.UnsetType = msgspec.UNSET
+    accepted_ranges: np.ndarray | msgspec.UnsetType = msgspec.UNSET
+    """For the release gate: the lower bound of each feature's accepted values, then the upper bound of each."""
     added_offset: AddedOffset | msgspec.UnsetType = msgspec.UNSET
     scoring_query: ScoringQuery | msgspec.UnsetType = msgspec.UNSET
     """Only in a round without a new Hessian."""

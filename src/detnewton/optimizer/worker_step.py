@@ -15,6 +15,7 @@ from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import UNSET
 from xxhash import xxh3_128_digest
 
 from detnewton.formats.codec import decode_value
@@ -30,6 +31,7 @@ from detnewton.optimizer.accuracy.quantization import RowReservoir, search_shift
 from detnewton.optimizer.accuracy.scoring_error import measure_changes
 from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum, needs_bound
 from detnewton.optimizer.reference import CurvatureModel, Reference
+from detnewton.optimizer.statistics.outlier_rows import plan_range_check
 from detnewton.optimizer.statistics.served_sums import ServedSumsCache, count_slice_rows
 from detnewton.optimizer.statistics.snapshot_sums import SnapshotAccumulator
 from detnewton.optimizer.statistics.validation import SliceScores, compute_scores, correct_margins, score_slice
@@ -383,5 +385,10 @@ def _score_section(
     snapshots: SnapshotAccumulator,
 ) -> SliceScores:
     base, candidates, current, corrected, corrections = margins
-    snapshots.add_margins(item.age, item.decay, item.index, section.block, base, candidates, corrected, corrections)
+    range_check = None
+    if task.accepted_ranges is not UNSET and task.current_point is not None:
+        range_check = plan_range_check(task.accepted_ranges, item.rows.moments, task.candidates, task.current_point)
+    snapshots.add_margins(
+        item.age, item.decay, item.index, section.block, base, candidates, corrected, corrections, range_check
+    )
     return score_slice(task, section.block, [*candidates, *current], corrections, item.decay, row_count)

@@ -149,7 +149,8 @@ class Parent(msgspec.Struct, frozen=True, eq=False):
     def _derive_optimizer(self, result: Checkpoint, is_renewal: bool) -> RoundOptimizer:
         old, state = self.checkpoint, self.checkpoint.optimizer
         if result.review and not state.snapshot_query:
-            state = msgspec.structs.replace(state, snapshot_query=result.review.build_query(state.settings))
+            query, ranges = result.review.build_query(state.settings), result.review.build_accepted_ranges(state)
+            state = msgspec.structs.replace(state, snapshot_query=query, accepted_ranges=ranges)
             if old.format_version <= _LAST_OFFSET_REQUEST_FORMAT_VERSION:
                 state = _restore_offset_request(state, self.checkpoint_blob)
         if old.ids:
