@@ -17,7 +17,7 @@ _SKETCH_FORMAT = struct.Struct(f"<{2 * _VALUE_COUNT + 3}d")
 """The lowest and the highest distinct values, then their counts, then the other cells' count, mean and variance."""
 _MAX_PENDING_COUNT = 256
 _PROBABILITIES = np.array([1, 3, 5]) / 6
-_RANK_SHARES = np.array([1 / 6, 0.47, 5 / 6])
+RANK_SHARES = np.array([1 / 6, 0.47, 5 / 6])
 """For inexact ranks. At exactly 1/2, their error would decide between the two values of a balanced flag."""
 _MAX_NEAR_DISTANCE = 2
 """From the interval between the outer quantiles, in multiples of its width."""
@@ -79,12 +79,18 @@ class Quantiles(NamedTuple):
     median: float
     high: float
 
-    def is_near(self, value: float) -> bool:
-        distance = _MAX_NEAR_DISTANCE * (self.high - self.low)
+    def is_near(self, value: float, distance_factor: float = 1.0) -> bool:
+        distance = distance_factor * _MAX_NEAR_DISTANCE * (self.high - self.low)
         return self.low - distance <= value <= self.high + distance
 
+    def exclude_outliers(self) -> "Quantiles":
+        """Limit the distance of each outer quantile from the median to a multiple of the other one's."""
+        low, median, high = self
+        max_distance = _MAX_DISTANCE_RATIO * min(median - low, high - median)
+        return Quantiles(max(low, median - max_distance), median, min(high, median + max_distance))
 
-def estimate_quantiles(sketch: bytes, order_statistics: bytes | None) -> Quantiles | None:
+
+def estimate_quantiles(sketch: bytes, order_statistics: bytes) -> Quantiles | None:
     """Return None if the column has no cell.
 
     The median of `sketch` does not depend on the cells' division, so it is preferred. Unless it is exact, it is a mean,
@@ -102,13 +108,10 @@ def estimate_quantiles(sketch: bytes, order_statistics: bytes | None) -> Quantil
         counts = np.insert(3 * counts, SKETCH_TAIL_SIZE, [count] * 3)
     indices = counts.cumsum().searchsorted(_PROBABILITIES * counts.sum())
     estimate = Quantiles(*values[indices].tolist())
-    cell_count = count + sum(tail_count for _, tail_count in tail_items)
-    ranked_count, ranked = decode_order_statistics(order_statistics) if order_statistics else (0, values)
-    if not count or ranked_count < _PROBABILITIES[0] * cell_count:
+    if not count:
         return estimate
-    low, median, high = ranked[(_RANK_SHARES * len(ranked)).astype(np.intp)].tolist()
-    max_distance = _MAX_DISTANCE_RATIO * min(median - low, high - median)
-    quantiles = Quantiles(max(low, median - max_distance), median, min(high, median + max_distance))
+    _, ranked = decode_order_statistics(order_statistics)
+    quantiles = Quantiles(*ranked[(RANK_SHARES * len(ranked)).astype(np.intp)].tolist()).exclude_outliers()
     is_exact = not SKETCH_TAIL_SIZE <= indices[1] < SKETCH_TAIL_SIZE + len(_PROBABILITIES)
     if is_exact or quantiles.is_near(estimate.median):
         return quantiles._replace(median=estimate.median)

@@ -365,7 +365,7 @@ class RetrainMachine:
 
     def _broadcast_profile_request(self, profiles: ProfileRound) -> None:
         self._send_allocations()
-        self._instructions.append(Broadcast(profiles.request, None))
+        self._instructions.append(Broadcast(profiles.request, None, self._encoding_check.profile_reason))
 
     def _discard_tables(self, supervisor: Supervisor, now: float) -> bool:
         """Return whether a table is outdated, or has packed a file that must be excluded or read on its own."""
@@ -555,6 +555,7 @@ class RetrainMachine:
             is_renewal,
             self._start.thread_count,
             holds_rows=may_hold_rows and is_pilot_possible(self._parent.checkpoint, self.members.workers),
+            is_encoding_reused=self._encoding_check.is_reused,
         )
         self.members.pilot, self.members.needs_pilot = None, False
         supervisor.open_request(self._round.collector, is_included, [], now)
