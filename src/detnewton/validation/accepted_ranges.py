@@ -160,7 +160,7 @@ def check_shifted_columns(baseline: Baseline, comparison: LossComparison, update
     served_error = (state.current_point - np.append(update.coefficients, update.intercept)) @ np.append(
         moments.means, 1
     )
-    unfollowed_shift = np.clip(served_error, *sorted([0.0, shift_terms.sum()]))
+    unfollowed_shift = np.clip(served_error, min(0.0, shift_terms.sum()), max(0.0, shift_terms.sum()))
     if compute_margin_cost(statistics.click_rate) * unfollowed_shift**2 <= max_increase:
         return None
     column = columns[np.abs(shift_terms).argmax()]
