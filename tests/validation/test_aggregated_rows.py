@@ -7,7 +7,6 @@ from scipy.special import expit
 
 from detnewton.numerics.split_rows import build_split_rows
 from detnewton.optimizer.statistics.row_sample import sample_rows
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.retrains import publish_retrain, run_retrain
 from tests.datasets.rows import train_model
 from tests.validation.campaign_hours import write_hour
@@ -166,10 +165,8 @@ def compute_loss_ratio(model, served_model, columns, probabilities):
     ids=["truncated", "exact", "copied", "copied small counts", "all copied", "night", "sale at night"],
 )
 def test_an_hour_of_fewer_distinct_rows_is_rejected_only_if_its_model_is_worse(
-    request, seed, row_count, copy_count, deviation, intercept, max_count, is_harmful
+    seed, row_count, copy_count, deviation, intercept, max_count, is_harmful
 ):
-    if request.node.callspec.id in ("truncated-0", "truncated-1", "copied-0", "copied-1", "copied-2"):
-        request.applymarker(expect_known_issue("a nearly saturated fit hides the dispersion"))
     trainer, generator = Trainer(weight="weight"), np.random.default_rng(seed)
     served_columns = generate_rates(generator, generator.normal(size=(500, 30)), deviation, max_count=max_count)[0]
     served = trainer.run_retrain([Hour(0, {"site": served_columns})])
@@ -180,7 +177,7 @@ def test_an_hour_of_fewer_distinct_rows_is_rejected_only_if_its_model_is_worse(
     result = trainer.run_retrain([Hour(1, {"site": {k: np.tile(v, copy_count) for k, v in columns.items()}})])
 
     assert (compute_loss_ratio(result.model, served.model, fresh_columns, probabilities) > 1.01) == is_harmful
-    check_expectation(bool(result.violations) == is_harmful, result.violations)
+    assert bool(result.violations) == is_harmful, result.violations
 
 
 def test_a_table_with_one_row_for_each_category_may_lose_categories_and_drift():
@@ -210,7 +207,6 @@ def test_a_smaller_hour_of_click_rates_is_published_after_drift(is_table, seed):
     assert not result.violations
 
 
-@expect_known_issue("a model is unverified after a 10-fold fall to under 4 rows for each parameter")
 def test_an_hour_with_under_a_tenth_of_the_click_rates_is_published_after_drift():
     trainer, generator = Trainer(weight="weight"), np.random.default_rng(0)
     old, new, fresh = (generator.normal(size=(row_count, 30)) for row_count in (800, 70, 20_000))
@@ -222,4 +218,4 @@ def test_an_hour_with_under_a_tenth_of_the_click_rates_is_published_after_drift(
     result = trainer.run_retrain([Hour(1, {"site": columns})])
 
     assert compute_loss_ratio(result.model, served.model, fresh_columns, probabilities) < 0.99
-    check_expectation(not result.violations, result.violations)
+    assert not result.violations

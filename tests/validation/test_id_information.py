@@ -105,9 +105,7 @@ def test_the_expected_loss_of_a_small_hour_includes_its_shrunken_ids(cluster):
     check_expectation(expected_ratio - 1 == pytest.approx(loss / served_loss - 1, rel=0.35), expected_ratio)
 
 
-@pytest.mark.parametrize(
-    "drift", [0.7, pytest.param(0.55, marks=expect_known_issue("the optimisms overstate the loss of shrunken ids"))]
-)
+@pytest.mark.parametrize("drift", [0.7, 0.55])
 def test_a_smaller_hour_of_drifting_ids_passes_if_its_model_is_better(start_cluster, tmp_path, drift):
     def draw_columns(row_count, effects):
         ads = generator.integers(len(effects), size=row_count)

@@ -59,7 +59,6 @@ def check_last_hour_is_harmless(hours, fresh_columns):
     check_expectation(losses[-1] < 1.02 * losses[-2], losses)
 
 
-@expect_known_issue("a nearly saturated fit hides the dispersion")
 def test_click_rates_of_a_ninth_of_the_rows_give_no_worse_model():
     generator = np.random.default_rng(3)
     *hours, fresh_columns = (

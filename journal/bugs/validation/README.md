@@ -11,9 +11,9 @@
 - [A cluster's backtest never ended at an hour with missing files](cluster-backtest-hangs-on-missing-files.md)
 - [A cluster's sweep with a window reported changed data](cluster-sweep-reports-changed-data.md)
 - [A column times 10 passed the gate](column-times-ten-passes-gate.md)
-- [A column that varied only beyond float32 may become constant (open)](constant-beyond-float32-passes.md)
+- [A column that varied only beyond float32 may become constant](constant-beyond-float32-passes.md)
 - [Without a root, every hour of `latest` counted as the same rows (partly open)](constant-name-counts-as-same-rows.md)
-- [Copied rows of click rates were published (partly open)](copied-click-rates-pass.md)
+- [Copied rows of click rates were published](copied-click-rates-pass.md)
 - [The model's own rows are out of sample after a small correction (open)](corrected-column-counts-as-new-rows.md)
 - [A single CSV file held out other rows with several workers](csv-holdout-depends-on-worker-count.md)
 - [A column whose majority value changed every hour passed with a default value](cyclic-column-passed-with-default-value.md)
@@ -100,7 +100,7 @@
 - [A new model did not see the sampling rates of a model with long settings](new-model-applies-new-sampling-rate-with-long-settings.md)
 - [A new model forgot the sampling rates of other models with their records](new-model-forgets-expired-sampling-rates.md)
 - [New rows under the name in service counted as in sample](new-rows-count-as-in-sample.md)
-- [An hour with a ninth of the rows of click rates is published (open)](ninth-of-click-rates-passes.md)
+- [An hour with a ninth of the rows of click rates is published](ninth-of-click-rates-passes.md)
 - [One row without a partition disabled all site checks](null-partition-row-disables-site-checks.md)
 - [One extreme cell made every window fail](one-extreme-cell-fails-every-window.md)
 - [One hour in former units discarded a healthy window](one-hour-in-former-units-discarded-window.md)
@@ -117,7 +117,7 @@
 - [A partial first model can mispredict the missing site (no fix is possible)](partial-first-model-mispredicts-missing-site.md)
 - [A wrong sampling rate outlasted its promotion's or its revert's correction](promoted-sampling-rate-is-overridden.md)
 - [After a partial first hour, wrong units were published and adopted (partly open)](provisional-units-accept-bad-hour.md)
-- [A distant default value in under 2% of the rows passes (open)](rare-default-value-passes.md)
+- [A distant default value in under 2% of the rows passes](rare-default-value-passes.md)
 - [A rare, valid, high value was rejected in every later hour](rare-high-bid-was-rejected.md)
 - [A model ignored the sampling rates between two of its own snapshots](rate-between-own-snapshots-is-ignored.md)
 - [A rejected hour set the offset's range](rejected-hour-sets-offset-range.md)
@@ -125,7 +125,7 @@
 - [In a window of three or more, renumbered ids count as shuffled (open)](renumbered-ids-count-as-shuffled.md)
 - [A repeated sweep advised a promotion that was refused](repeated-sweep-advises-refused-promotion.md)
 - [Replaced units accepted any change of a newer column](replaced-units-accept-change-of-new-column.md)
-- [After a site was resumed, healthy hours were rejected for a default value (open)](resumed-site-counts-as-default-value.md)
+- [After a site was resumed, healthy hours were rejected for a default value (partly open)](resumed-site-counts-as-default-value.md)
 - [Retention let a repetition undo a revert if it kept an unfit hour](retention-lets-repetition-undo-revert.md)
 - [A revert deleted the verdict on rewritten files](revert-deletes-verdict.md)
 - [No revert reached a model whose original entry was lost](revert-fails-after-lost-source-entry.md)
@@ -138,7 +138,7 @@
 - [A sale in a first window of two makes the other hour unfit (no fix is possible)](sale-in-first-window-of-two.md)
 - [A second override forgot the original units](second-override-forgets-original-units.md)
 - [`served_evaluation.row_count` omitted a file whose weights are all 0](served-row-count-omits-zero-weight-file.md)
-- [A shift that two hours shared stayed in later windows (open)](shift-of-two-hours-stays-in-windows.md)
+- [A shift that two hours shared stayed in later windows](shift-of-two-hours-stays-in-windows.md)
 - [A shifted first hour of a new offset column blocked all healthy hours](shifted-new-offset-blocks-healthy-hours.md)
 - [Shuffled click rates passed in an hour of a few hundred rows](shuffled-click-rates-pass.md)
 - [Shuffled ids passed in a first window (open)](shuffled-ids-pass-in-first-window.md)
@@ -179,5 +179,5 @@
 - [A window waited without end for the expired shards of an older snapshot](window-waits-for-expired-shards-of-older-snapshot.md)
 - [Windows kept skipping the hours that lacked a withdrawn feature](withdrawn-feature-keeps-healthy-hours-skipped.md)
 - [One outage removed a snapshot from all later windows](worker-outage-skips-snapshot-in-later-windows.md)
-- [The hour after an ungated publication has no check for default values (open)](ungated-hour-clears-profiles.md)
+- [The hour after an ungated publication has no check for default values](ungated-hour-clears-profiles.md)
 - [After a site was resumed, hours without its rows were published as complete (partly open)](suspension-retires-site.md)

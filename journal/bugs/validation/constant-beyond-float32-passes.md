@@ -1,4 +1,4 @@
-# A column that varied only beyond float32 may become constant (open)
+# A column that varied only beyond float32 may become constant
 
 A model found it while testing the check of default values. A column of 10^8 plus a small integer became one constant, and the model without its slope was published.
 
@@ -10,3 +10,5 @@ and varying in a single snapshot, and 27 of 420 healthy retrains were rejected o
 A fix needs float64 extremes and means in `ColumnSums`, which are float32 so that 1,000 snapshots fit in a message.
 
 **Test.** `test_a_column_that_varied_beyond_float32_may_not_become_constant` in `tests/validation/test_undetected_faults.py` is an expected failure.
+
+**Later change.** [This decision](../../decisions/gate-accepted-ranges.md) supersedes what is called open above.

@@ -1,4 +1,4 @@
-# Copied rows of click rates were published (partly open)
+# Copied rows of click rates were published
 
 A model that wrote none of the code found it, testing the gate on aggregated rows. An hour of 80 distinct rows, each written 37 times as by a faulty join, was published with a model 14% to 23% worse. Release 0.5.0 did the same.
 
@@ -17,3 +17,5 @@ Of 138 with copies and a model under 0.5% worse, 4 are rejected, against 3. No v
 
 **Still open.** Copies of [so few distinct rows that the fit absorbs their dispersion](ninth-of-click-rates-passes.md) pass. That entry has the failed attempts, and the cases `copied` of the second test are expected failures.
 As for single rows, copies in different blocks are missed.
+
+**Later change.** [This decision](../../decisions/gate-small-hours.md) supersedes what is called open above.

@@ -1,4 +1,4 @@
-# An hour with a ninth of the rows of click rates is published (open)
+# An hour with a ninth of the rows of click rates is published
 
 A model that wrote none of the code found it, testing [the fix for truncated hours](truncated-hour-of-click-rates-passes.md). After hours of 400 or 550 aggregated rows with 30 features,
 one of 42 or 60 rows is published with a model 2.6% to 7% worse. Release 0.5.0 rejected it, as it did most healthy hours of click rates.
@@ -33,3 +33,5 @@ The ratio alone rejected 18 more of 116 tables of categories whose models were h
 
 **Test.** `test_click_rates_of_a_ninth_of_the_rows_give_no_worse_model` in `tests/validation/test_known_misjudgments.py` is an expected failure, as are five cases of
 `test_an_hour_of_fewer_distinct_rows_is_rejected_only_if_its_model_is_worse` in `tests/validation/test_aggregated_rows.py`.
+
+**Later change.** [This decision](../../decisions/gate-small-hours.md) supersedes what is called open above.

@@ -1,4 +1,4 @@
-# A distant default value in under 2% of the rows passes (open)
+# A distant default value in under 2% of the rows passes
 
 A model found it while adding [the check of default values](../../decisions/gate-default-values.md). With -30 in 1.4% of the cells of a standard normal column,
 a window of one published a model that had lost the slope.
@@ -15,3 +15,5 @@ models over 2% worse, against 44, and no more of 592 healthy hours. But a small 
 It was reverted. A fix needs the count of the cells that equal a column's extreme, which workers do not send.
 
 **Tests.** The case `rare_default` in `tests/validation/test_undetected_faults.py` is an expected failure. `test_a_rare_distant_value_that_the_clicks_follow_is_no_default` is its healthy counterpart.
+
+**Later change.** [This decision](../../decisions/gate-accepted-ranges.md) supersedes what is called open above.

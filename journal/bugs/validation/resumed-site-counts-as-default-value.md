@@ -1,4 +1,4 @@
-# After a site was resumed, healthy hours were rejected for a default value (open)
+# After a site was resumed, healthy hours were rejected for a default value (partly open)
 
 **Found by** the scenario `suspend_lost_site` of `make faults FAULT_OPTIONS="--clusters 0 --seed 43"`. It failed in 6 of 10 runs, in 5 of 9 at `5eeca016`, and in 5 of 10 in release 0.5.0, there once for another reason.
 
@@ -22,3 +22,5 @@ suspension with -99 in a sixth of the other sites' rows, and it did not help a n
 **What a fix needs.** The number of cells at each extreme, or moments for each site. Both change what workers send.
 
 **Tests.** `tests/validation/test_added_sites.py` has expected failures for the healthy hours, and tests for the default values that the attempts published.
+
+**Later change.** [This decision](../../decisions/gate-accepted-ranges.md) supersedes what is called open above.

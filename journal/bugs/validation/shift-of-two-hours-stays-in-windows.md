@@ -1,4 +1,4 @@
-# A shift that two hours shared stayed in later windows (open)
+# A shift that two hours shared stayed in later windows
 
 A model found it while adding [the check of shifted columns](../../decisions/gate-contradictions.md). A column was in kelvins instead of Celsius for two
 published hours. After it had returned, both hours stayed in the window, and the model lost the column's slope.
@@ -21,3 +21,5 @@ Waiting for two returned hours would not help the periodic column (inferred).
 
 **No fix is possible for the shifted hours themselves.** A producer that changes to kelvins for good writes the same files, and its hours must be published:
 the model in service is far worse on them. Only the return distinguishes the two, and a shift that has filled the window counts as lasting.
+
+**Later change.** [This decision](../../decisions/gate-accepted-ranges.md) supersedes what is called open above.

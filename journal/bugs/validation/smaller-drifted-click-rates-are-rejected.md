@@ -15,3 +15,5 @@ The first such hour's model was 2.9% better on new rows, but it and all later on
 
 **Still open.** Most of the 35 are dense hours. On other seeds, 33 of 43 such rejections came from [the rule for a 10-fold fall of the rows](truncated-hour-of-click-rates-passes.md), which ignores a gain because it cannot tell drift from overfitting.
 They need an override. `test_an_hour_with_under_a_tenth_of_the_click_rates_is_published_after_drift` in the same module is an expected failure.
+
+**Later change.** [This decision](../../decisions/gate-small-hours.md) supersedes what is called open above.

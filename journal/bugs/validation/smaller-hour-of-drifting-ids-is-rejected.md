@@ -40,3 +40,5 @@ The measured loss of one hour of that workload has an error of 1.4%, and its tru
 **Cost.** None.
 
 **Still open.** Nearly all remaining rejections are in the sets that include a fixed `id_l2` or 40 dense features. Every rule that was tried trades them for published worse models.
+
+**Later change.** [This decision](../../decisions/gate-small-hours.md) supersedes what is called open above.

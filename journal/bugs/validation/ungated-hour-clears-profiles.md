@@ -1,4 +1,4 @@
-# The hour after an ungated publication has no check for default values (open)
+# The hour after an ungated publication has no check for default values
 
 **Found by** a model that wrote none of the code, testing a change of the gate.
 
@@ -10,3 +10,5 @@
 Building profiles from the ungated hour changed nothing: the inferred reason is that its rounds collect no sampled modes.
 
 **Tests.** `tests/validation/test_ungated_default_values.py` has both cases. The first is an expected failure.
+
+**Later change.** [This decision](../../decisions/gate-accepted-ranges.md) supersedes what is called open above.

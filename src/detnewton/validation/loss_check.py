@@ -15,6 +15,7 @@ from detnewton.validation.overfitting import Losses, compute_losses, estimate_op
 from detnewton.validation.served_model import InputChange
 
 _DEVIATION_COUNT = 3.0
+_DISPERSION_DEVIATION_COUNT = 2.0
 _MAX_OPTIMISM_RATIO = 1.0
 """Of the optimism to the training loss. Beyond it the rows are nearly separable, and the estimate does not hold."""
 MAX_NOISE_ALLOWANCE = 0.02
@@ -25,12 +26,14 @@ _MAX_INTERCEPT_GAIN = 0.99
 _MIN_COPY_RATIO = 2.0
 _ROUNDING_SHARE = 1e-9
 """A difference of two sums that is below this share of them is a rounding error."""
-_MIN_ROWS_PER_PARAMETER, _MAX_ROW_FALL = 4.0, 10.0
-"""A table with one row for each category always has that few rows, so their count must also have fallen."""
+_MIN_RESIDUAL_SHARE = 0.25
+"""Of the distinct rows: the fewest degrees of freedom that their residuals are assumed to have."""
 _MAX_OVERCOUNT_SHARE = 1 / 3
 """Of the ids' parameter count, which ignores the correlations of unlinked fields. See journal/decisions/id-gate.md."""
+_MAX_ID_ALLOWANCE = 0.03
+"""Of the log-loss: the most by which the measured loss without that overcount may lower the expected one."""
 _ID_MARGIN_DISCOUNT = 1 - 1 / _DEVIATION_COUNT
-"""The measured loss of ids is too high by that overcount, so one standard deviation bounds it from above."""
+"""The measured loss of ids is too high by `_MAX_OVERCOUNT_SHARE`, so one standard deviation bounds it from above."""
 
 
 class LossChange(NamedTuple):
@@ -62,16 +65,12 @@ class LossComparison:
     """The candidate's clicks over those of the model in service. It stands in for an unknown `served.optimism`."""
     input_change: InputChange
     row_count: float = math.inf
+    continuous_feature_count: int = 0
+    """The features with more than two values."""
 
     @property
     def entropy(self) -> float:
         return compute_entropy(self.window.click_rate)
-
-    @property
-    def _lacks_rows(self) -> bool:
-        """The impressions of an aggregated row share what the model cannot fit, so few such rows are overfitted too."""
-        has_lost_rows = _MAX_ROW_FALL * self.row_count < (self.served.row_count or 0)
-        return has_lost_rows and self.row_count < _MIN_ROWS_PER_PARAMETER * self.parameter_count
 
     @property
     def _id_share(self) -> float:
@@ -96,23 +95,50 @@ class LossComparison:
         return estimate_optimism(self.window, self.sums.histograms, self.score_center, self.parameter_count)
 
     @cached_property
+    def _copy_ratio(self) -> float:
+        """Return the rise of the number of copies of a row since the model in service, or 1 for a small one."""
+        ratio = self._copy_factor / (self.served.copy_factor or math.inf)
+        return ratio if ratio >= _MIN_COPY_RATIO else 1.0
+
+    @cached_property
+    def _residual_row_count(self) -> float:
+        """Return the degrees of freedom that the fit leaves to the residuals of the distinct rows."""
+        distinct_count = self.row_count / self._copy_ratio
+        return max(distinct_count - self.parameter_count, distinct_count * _MIN_RESIDUAL_SHARE)
+
+    @cached_property
     def dispersion(self) -> float:
         """The variance of aggregated rows' residuals over that of independent impressions, and at least 1."""
         squares, variances = self.sums.dispersion_sums
-        residual_share = max(1 - self.parameter_count / self.row_count, 1 / _MIN_ROWS_PER_PARAMETER)
-        return max(1.0, squares / variances / residual_share) if variances else 1.0
+        if not variances:
+            return 1.0
+        return max(1.0, squares / variances * self.row_count / self._copy_ratio / self._residual_row_count)
+
+    def _bound_dispersion(self) -> float:
+        """Return the measured dispersion, raised to that of the model in service as far as its noise allows."""
+        degree_count = self.row_count / self._copy_ratio - self.parameter_count
+        min_ratio = 1 - _DISPERSION_DEVIATION_COUNT * math.sqrt(2 / max(degree_count, 1.0))
+        upper_bound = self.dispersion / min_ratio if min_ratio > 0 else math.inf
+        return max(self.dispersion, min(self.served.dispersion, upper_bound))
 
     @cached_property
     def optimism(self) -> float:
         """The dispersion multiplies the optimism, as copies do.
 
         Only a rise of that product counts, because a residual that recurs in every hour is no noise.
+        See journal/decisions/gate-small-hours.md.
         """
         optimism, served_excess = self._copied_optimism, (self.served.dispersion - 1) * self.served_optimism
-        dispersed = self.dispersion * self._independent_optimism
-        if self.window.current is None or dispersed < _MIN_COPY_RATIO * (served_excess + self.served_optimism):
+        if self.window.current is None or not self.sums.dispersion_sums[1]:
             return optimism
-        return max(optimism, min(dispersed - served_excess, 2 * (self.window.current - self.window.candidate)))
+        # New rows have other values of the continuous features than the few aggregated ones, so the excess loss on
+        # them is this multiple of the gain in training. The rows of a table of categories recur, and have no such loss.
+        excess_ratio = 1 + min(self.continuous_feature_count, self.parameter_count) / self._residual_row_count
+        dispersed = (1 + excess_ratio) / 2 * self._bound_dispersion() * self._copy_ratio * self._independent_optimism
+        if dispersed < _MIN_COPY_RATIO * (served_excess + self.served_optimism):
+            return optimism
+        max_optimism = (1 + excess_ratio) * (self.window.current - self.window.candidate)
+        return max(optimism, min(dispersed - served_excess, max_optimism))
 
     @cached_property
     def _copied_optimism(self) -> float:
@@ -121,10 +147,10 @@ class LossComparison:
         Only an increase of the copies counts, because the model in service is valued as if its rows were independent.
         A model's gain on its own rows is half of its optimism, so the measured gain limits the estimate.
         """
-        optimism, copy_ratio = self._independent_optimism, self._copy_factor / (self.served.copy_factor or math.inf)
-        if copy_ratio < _MIN_COPY_RATIO or self.window.current is None:
+        optimism = self._independent_optimism
+        if self.window.current is None:
             return optimism
-        return max(optimism, min(copy_ratio * optimism, 2 * (self.window.current - self.window.candidate)))
+        return max(optimism, min(self._copy_ratio * optimism, 2 * (self.window.current - self.window.candidate)))
 
     @cached_property
     def served_optimism(self) -> float:
@@ -159,10 +185,18 @@ class LossComparison:
         lower_bound = self._compute_lower_bound(self.sums.snapshots, window)
         upper_bound = (1 + measured + margin * (1 - _ID_MARGIN_DISCOUNT * self._id_share)) * intercept_ratio - 1
         upper_bound += extrapolation / current_loss
-        is_verified = optimism <= _MAX_OPTIMISM_RATIO * window.candidate and not self._lacks_rows
+        is_verified = optimism <= _MAX_OPTIMISM_RATIO * window.candidate
         if not is_verified:
             lower_bound, upper_bound, predicted = -1.0, math.inf, max(predicted, measured)
-        expected = max(min(predicted, upper_bound), lower_bound)
+        expected = min(predicted, upper_bound)
+        if is_verified:
+            # The prediction assumes no drift, and is about twice the true increase if the penalty shrinks the ids.
+            id_bound = (
+                1 + self._measure_change(window, current_loss) + margin / _DEVIATION_COUNT
+            ) * intercept_ratio - 1
+            id_bound += extrapolation / current_loss
+            expected = min(expected, max(id_bound, expected - _MAX_ID_ALLOWANCE * self._id_share))
+        expected = max(expected, lower_bound)
         change = self._apply_held_out_rows(LossChange(expected, lower_bound, is_verified), intercept_ratio)
         return change._replace(is_verified=False) if self.input_change.has_unknown_mean else change
 

@@ -18,6 +18,7 @@ from detnewton.formats.gate_baseline import remove_sampling
 from detnewton.formats.reports import FailedCheck, GateMeasure, GateReport, ServedEvaluation
 from detnewton.formats.settings import compute_decay
 from detnewton.id_optimizer.result import FieldFits
+from detnewton.numerics.moments import find_two_valued_columns
 from detnewton.optimizer.request import compute_score_center
 from detnewton.optimizer.responses import Response
 from detnewton.optimizer.state import OptimizerState
@@ -352,6 +353,7 @@ class _WindowValidator:
             volume_ratio=click_count / served_click_count if served_click_count else 1.0,
             input_change=self._review.input_change,
             row_count=self._window.row_count,
+            continuous_feature_count=int(np.count_nonzero(~find_two_valued_columns(state.moments))),
         )
 
     def _add_keys(self, old_keys: list[str], ages: set[int]) -> list[str]:

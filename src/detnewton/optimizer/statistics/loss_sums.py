@@ -10,7 +10,7 @@ import numpy as np
 from detnewton.numerics.layout import MAX_MARGIN
 from detnewton.numerics.metrics import MarginBins, split_by_class, sum_by_class
 from detnewton.numerics.row_block import RowBlock
-from detnewton.optimizer.statistics.outlier_rows import RangeCheck, find_outlier_rows
+from detnewton.optimizer.statistics.outlier_rows import RangeCheck, find_outlier_rows, have_different_margins
 from detnewton.optimizer.statistics.row_sample import RowSample
 
 SNAPSHOT_BINS = MarginBins(64, 1.0, 12.0)
@@ -152,7 +152,7 @@ def sum_losses(
     # Soft labels may be a function of the features, so equal ones show no copies.
     click_rates = labels if block.has_impression_counts else labels == 1
     outliers, outlier_weights = {}, dict[int, float]()
-    if range_check:
+    if range_check and have_different_margins(training_margins, totals):
         is_outlier, outlier_weights = find_outlier_rows(range_check, block, sample.rows, totals)
         if outlier_weights:
             arrays = training_margins, class_weights, np.broadcast_to(observation_weights, class_weights.shape)

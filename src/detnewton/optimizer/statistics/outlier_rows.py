@@ -9,6 +9,8 @@ from detnewton.numerics.row_block import RowBlock
 
 _MIN_MARGIN_DIFFERENCE = 0.1
 """A column is not read if its terms in the two models differ by less over all its values in a split."""
+_MIN_MARGIN_VARIANCE = 0.05
+"""Margins whose mean squared difference is lower have log-losses within 1%, at any click rate."""
 _COLUMN_BATCH_SIZE = 16
 
 
@@ -41,6 +43,12 @@ def plan_range_check(
         is_relevant = coefficient_changes * spans > _MIN_MARGIN_DIFFERENCE
     columns = np.flatnonzero(is_relevant & ((moments.minima < lows) | (moments.maxima > highs)))
     return RangeCheck(columns, lows[columns], highs[columns])
+
+
+def have_different_margins(margins: np.ndarray, weights: np.ndarray) -> bool:
+    """Return whether some row of `margins` differs so much from the last one that outliers may hide a worse model."""
+    squared_differences = np.square(margins[:-1] - margins[-1]) @ weights
+    return bool(squared_differences.max() > _MIN_MARGIN_VARIANCE * weights.sum())
 
 
 def find_outlier_rows(check: RangeCheck, block: RowBlock, rows: np.ndarray, weights: np.ndarray) -> OutlierRows:
