@@ -104,6 +104,8 @@
 - [A column that turns into one new value](gate-default-values.md)
 - [Snapshots that contradict each other](gate-contradictions.md)
 - [Faults that a second change excused](gate-combined-faults.md)
+- [The gate compares both models within the accepted ranges](gate-accepted-ranges.md)
+- [Small hours of click rates and of ids](gate-small-hours.md)
 - [A categorical column has a stored type](category-types.md)
 - [A missing number is replaced by its column's origin](column-origins.md)
 - [A vector's shape comes from its container, and its type from itself](vector-shapes.md)

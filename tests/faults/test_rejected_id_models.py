@@ -2,7 +2,6 @@
 
 import pytest
 
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.retrains import run_retrain
 from tests.faults.harness.archive import Archive
 from tests.faults.harness.id_checks import compare_id_losses
@@ -14,7 +13,7 @@ SETTINGS = ID_SETTINGS | {"features": [f"x{index}" for index in range(2, 8)] + I
 
 @pytest.mark.parametrize(
     ("hour", "is_better"),
-    [(11, False), (7, True), pytest.param(8, True, marks=expect_known_issue("the expected loss assumes no drift"))],
+    [(11, False), (7, True), (8, True)],
 )
 def test_hour_after_a_window_of_three_is_published_only_if_it_is_better(start_cluster, tmp_path, hour, is_better):
     """Hour 11 has the rows of hour 5."""
@@ -31,4 +30,4 @@ def test_hour_after_a_window_of_three_is_published_only_if_it_is_better(start_cl
     models = (entries[item.version][0]["model"] for item in (status, served))
     increase, _ = compare_id_losses(draw_fresh_rows(SEED, hour, COUNTRY_FILTER), *models, archive.read_bytes)
     assert increase < -0.01 if is_better else increase > 0.01
-    check_expectation(status.state == ("published" if is_better else "rejected"), status.reason)
+    assert status.state == ("published" if is_better else "rejected"), status.reason
