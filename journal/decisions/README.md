@@ -43,6 +43,7 @@
 - [Compiling the kernels: Numba, with a cache of the machine code](kernel-compilation.md)
 - [Storing any column in float32](storage-precision.md)
 - [A page decoder of our own](parquet-decoder.md)
+- [Nulls, Zstandard and vectors in the page decoder](typed-pages.md)
 - [Cells of 1, 2 and 4 bytes](narrow-cells.md)
 - [Loading a shard](loading.md)
 - [Small Parquet files are read as one](small-files.md)
@@ -73,6 +74,7 @@
 - [Sealing a snapshot once](sealed-manifest.md)
 - [Stating the time of a recurring name](stated-times.md)
 - [One authority for each shard's files](shard-registrations.md)
+- [Sealed shards and arrays of holders](holders.md), which replace those registrations
 - [Metadata that lists a directory's current files](table-metadata.md)
 - [Reading Delta Lake and Iceberg tables](table-logs.md)
 - [S3 settings come from the AWS SDK's configuration](s3-settings.md)

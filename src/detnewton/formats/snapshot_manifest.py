@@ -10,7 +10,7 @@ from typing import Any, Self
 import msgspec
 from msgspec.structs import replace
 
-from detnewton.formats.fingerprints import SAMPLED_PREFIX, get_byte_count, is_sequential
+from detnewton.formats.fingerprints import get_byte_count, is_sequential
 from detnewton.formats.splits import FileEntry, FileMetadata, ShardExpectation, SplitSize
 from detnewton.model.id_types import StoredIdColumn
 
@@ -39,8 +39,6 @@ class ManifestShards(msgspec.Struct, frozen=True, kw_only=True):
     is_upper_bound: list[bool]
     """False if the size is exact. The loaded rows must then add up to it."""
     sources: list[ShardSource]
-    fingerprints: list[str]
-    """The producer's fingerprint of the whole shard, if it has none for each file."""
 
 
 class ManifestFiles(msgspec.Struct, frozen=True, kw_only=True):
@@ -112,7 +110,7 @@ class SnapshotManifest(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict
             stated = shard.file_fingerprints or {}
             listed_files = [replace(file, fingerprint=stated.get(file.path, "")) for file in shard.files or ()]
             entries += listed_files or [
-                FileEntry(0, shard.shard, path, get_byte_count(fingerprint), False, fingerprint=fingerprint)
+                FileEntry(0, shard.shard, path, get_byte_count(fingerprint), True, fingerprint=fingerprint)
                 for path, fingerprint in sorted(stated.items())
             ]
             unlisted_source = ShardSource.PRODUCER if stated else ShardSource.UNLISTED
@@ -123,7 +121,6 @@ class SnapshotManifest(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict
             weight_sums=[shard.size.weight_sum for shard in shards],
             is_upper_bound=[shard.is_upper_bound for shard in shards],
             sources=sources,
-            fingerprints=["" if shard.file_fingerprints else shard.fingerprint for shard in shards],
         )
         file_columns = ManifestFiles.from_entries(entries, names)
         return cls(snapshot=snapshot, shard_columns=shard_columns, file_columns=file_columns, **header)
@@ -198,40 +195,20 @@ class SnapshotManifest(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict
                 files=files if columns.sources[index] is ShardSource.ROOT else None,
                 size=SplitSize(columns.row_counts[index], columns.weight_sums[index]),
                 is_upper_bound=columns.is_upper_bound[index],
-                fingerprint=columns.fingerprints[index],
-                file_fingerprints=fingerprints if fingerprints and not columns.fingerprints[index] else None,
+                file_fingerprints=fingerprints or None,
             )
             shards.append(shard)
         return shards
 
     @cached_property
-    def shards_by_name(self) -> dict[str, ShardExpectation]:
-        return dict(zip(self.shard_columns.names, self.shards, strict=True))
-
-    @cached_property
-    def has_shard_fingerprints(self) -> bool:
-        """Whether the manifest has only one fingerprint for a whole shard."""
-        return any(self.shard_columns.fingerprints)
-
-    @cached_property
-    def has_sampled_fingerprints(self) -> bool:
-        return SAMPLED_PREFIX[0] in self._fingerprint_initials and any(
-            fingerprint.startswith(SAMPLED_PREFIX) for fingerprint in self.file_columns.fingerprints
-        )
-
-    @cached_property
     def has_sequential_fingerprints(self) -> bool:
-        return any(map(is_sequential, self._fingerprint_initials))
+        return any(map(is_sequential, {fingerprint[:1] for fingerprint in self.file_columns.fingerprints}))
 
     @cached_property
-    def has_expected_fingerprints(self) -> bool:
-        """Whether the manifest or the root decides every file's content, without any worker's fingerprints."""
-        has_all_files = ShardSource.UNLISTED not in self.shard_columns.sources
-        return has_all_files and not (self.has_shard_fingerprints or self.has_sampled_fingerprints)
-
-    @cached_property
-    def _fingerprint_initials(self) -> set[str]:
-        return {fingerprint[:1] for fingerprint in self.file_columns.fingerprints}
+    def worker_shards(self) -> list[str]:
+        """The names of the shards whose files only their designated workers can list."""
+        columns, unlisted = self.shard_columns, ShardSource.UNLISTED
+        return [name for name, source in zip(columns.names, columns.sources, strict=True) if source is unlisted]
 
     def _list_root_flags(self) -> list[bool]:
         """Return for each file whether its source is the root."""

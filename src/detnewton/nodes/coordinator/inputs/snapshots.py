@@ -409,7 +409,9 @@ def _check_described_files(name: str, manifest: Sequence[ManifestEntry], columns
     subject = f"the {MANIFEST_FILE_NAME} of snapshot {name!r} states a time, but"
     remedy = "rebuild it with `detnewton manifest --write --time`"
     shards, files = columns
-    has_hashes = {entry.shard: isinstance(entry, StoredManifestEntry) and bool(entry.files) for entry in manifest}
+    has_hashes = {
+        entry.shard: isinstance(entry, StoredManifestEntry) and bool(entry.get_fingerprints()) for entry in manifest
+    }
     for shard, source in zip(shards.names, shards.sources, strict=True):
         if shard not in has_hashes:
             raise IncompleteSnapshotError(f"{subject} omits the shard {shard!r}; delete that, or {remedy}")
