@@ -36,7 +36,7 @@ Most of the added rejections are of hours with drift, dispersion and few rows at
 71 of 76 models of a new hour after a window of 3 were better, and the gate rejected 41 of them. The volumes predict 2.2% where the true increase without drift is 1.1%.
 
 **Rule.** The measured loss with a third fewer id parameters, plus one standard deviation, may lower the expected loss by up to 3%.
-The comparisons of cluster retrains were replayed. The generated models have 1 to 6 fields, a fixed or default `id_l2`, and up to 20 times fewer rows. The limit was chosen on the first third of both sets.
+The comparisons of cluster retrains were replayed. The generated models have 1 to 6 fields, a fixed or default `id_l2`, and up to 20 times fewer rows. The limit was chosen on about the first 40% of both sets.
 
 | | Before | After |
 |---|---|---|
@@ -54,4 +54,4 @@ The trade was taken because a rejection repeats every hour until an override, wh
 Two clusters of the long run with `--models --ids`, one with shards and one with a pool, then passed with 199 faults and 1,438 versions.
 
 **What stands in the way of no rejection at all.** The measured change of one hour of that workload has an error of 1.0%, on 120 hours, and the limit is 1%. A threshold on it that rejects no better model
-must be 3%, which no longer separates them from models that are 1 to 2% worse. One of the 3 remaining rejections had a standard deviation of 2.3%. The other two came from another check, and were not examined.
+must be 3%, so with that error it would pass most models that are 1 to 2% worse. One of the 3 remaining rejections had a standard deviation of 2.3%. The other two came from another check, and were not examined.
