@@ -36,5 +36,6 @@
 - [16 million ids through throttled relays, and 48 hours beyond memory](id-relays-and-48-hours.md)
 - [The long checks after the bug fixes](checks-after-fixes.md)
 - [The main job on 864 workers and an id model on 100, at release 0.5.1](full-size-0.5.1.md)
+- [Pulled transfers and real files on separate machines](pulled-transfers-on-machines.md)
 - [Where the leader stops scaling, at release 0.5.1](scaling-limits-0.5.1.md)
 - [`train` and `retrain` on real layouts, against float32 files and glum](real-layouts.md)
