@@ -29,7 +29,7 @@ def test_retrain_is_published_beside_more_idle_and_polling_readers_than_descript
     )
     cluster.restart_node("replica-0", entry_point=[cluster.get_node("replica-0")["command"][0], "-c", program])
     client = Client(cluster.urls, cluster.operator_token, timeout_seconds=120)
-    wait_until(lambda: (status := client.get_status()).leader and status.workers)
+    wait_until(lambda: any(worker.state == "connected" for worker in client.get_status().workers))
     port = int(cluster.urls[0].rpartition(":")[2])
 
     def list_worker_ports():
