@@ -15,6 +15,11 @@ def publish_retrain(client, snapshot, *, timeout_seconds=60, **settings):
     return status
 
 
+def stop_follow_ups(client):
+    """Keep the model in service while a test rewrites its files, which races with the listing after a publication."""
+    client.set_schedule(enabled=False)
+
+
 def retrain_hour(cluster, hour, **settings):
     return run_retrain(cluster.client, f"hour-{hour}", timeout_seconds=120, **settings)
 

@@ -7,7 +7,7 @@ import pytest
 
 from detnewton.storage.log.offline import open_indexes
 from testing.checkpoints import read_published_checkpoint
-from testing.retrains import retrain_hour
+from testing.retrains import retrain_hour, stop_follow_ups
 from testing.shards import build_columns, write_columns
 from testing.snapshot_files import write_hours
 from testing.waiting import wait_until
@@ -84,6 +84,7 @@ def test_revert_to_an_expired_version_withdraws_a_rewrite_of_its_own_snapshot(st
     options = "--set=history.record_retention_hours=0", "--set=history.maintenance_interval_seconds=0.05"
     cluster = start_cluster(write_hours(tmp_path / "data", 3, unfit_hours=()), *options, "--window=3", replica_count=1)
     version = [retrain_hour(cluster, hour).version for hour in (0, 1)][-1]
+    stop_follow_ups(cluster.client)
     for path in (write_hours(tmp_path / "backfill", 2, unfit_hours={1}) / "hour-1").iterdir():
         path.replace(tmp_path / "data/hour-1" / path.name)
     cluster.client.override_gate(retrain_hour(cluster, 1).id)

@@ -3,7 +3,7 @@
 import pytest
 
 from detnewton.control.outcomes import RETAINED_RETRAIN_COUNT
-from testing.retrains import retrain_hour
+from testing.retrains import retrain_hour, stop_follow_ups
 from testing.snapshot_files import write_hours
 from tests.storage.clusters import restore_cluster
 
@@ -30,6 +30,7 @@ def test_last_request_can_be_overridden(start_cluster, tmp_path, hour, event):
     cluster = start_cluster(write_hours(tmp_path / "data", 3, unfit_hours=set()), replica_count=1)
     client = cluster.client
     assert retrain_hour(cluster, 1).state == "published"
+    stop_follow_ups(client)
     write_hours(tmp_path / "data", hour + 1, unfit_hours={hour})
     retrain_id = client.submit_retrain(f"hour-{hour}", allow_older=hour == 0)
     rejected = client.wait_for_retrain(retrain_id, timeout_seconds=120)

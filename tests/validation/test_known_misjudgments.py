@@ -5,7 +5,7 @@ import pytest
 from scipy.special import expit
 
 from testing.known_issues import check_expectation, expect_known_issue
-from testing.retrains import publish_retrain, retrain_hour, run_retrain
+from testing.retrains import publish_retrain, retrain_hour, run_retrain, stop_follow_ups
 from testing.shards import build_columns, write_columns
 from tests.validation.campaign_hours import write_hour
 from tests.validation.trainer import Hour, Trainer, compute_log_loss
@@ -109,6 +109,7 @@ def test_rows_stay_in_sample_if_a_few_cells_of_one_column_are_corrected(start_cl
     write_columns(path := tmp_path / "data/hour-1/part.parquet", columns)
     client = start_cluster(tmp_path / "data", "--workers=1", replica_count=1).client
     publish_retrain(client, "hour-1")
+    stop_follow_ups(client)
     write_columns(path, columns | {"x0": columns["x0"] + (np.arange(100_000) < 1000)})
     evaluation = run_retrain(client, "hour-1", publish=False).served_evaluation
     check_expectation(evaluation.is_in_sample, evaluation)
@@ -120,6 +121,7 @@ def test_rows_stay_in_sample_if_late_clicks_redraw_a_large_holdout(start_cluster
     write_columns(path := tmp_path / "data/hour-1/part.parquet", columns)
     client = start_cluster(tmp_path / "data", "--workers=1", "--holdout-fraction=0.3", replica_count=1).client
     publish_retrain(client, "hour-1")
+    stop_follow_ups(client)
     columns["label"][np.flatnonzero(columns["label"] == 0)[:5]] = 1
     write_columns(path, {name: values[::-1] for name, values in columns.items()})
     evaluation = run_retrain(client, "hour-1", publish=False).served_evaluation

@@ -6,7 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 from scipy.special import expit
 
-from testing.retrains import publish_retrain, run_retrain
+from testing.retrains import publish_retrain, run_retrain, stop_follow_ups
 from testing.snapshot_files import write_stated_time
 from tests.validation.population import Population
 from tests.validation.trainer import Hour, Trainer
@@ -84,6 +84,7 @@ def test_replacing_files_changes_no_verdict(cluster, kind, holdout_fraction):
     for hour in range(4):
         write_snapshot(root / f"hour-{hour}", generate_table(kind, hour))
     publish_retrain(client, "hour-2", **settings)
+    stop_follow_ups(client)
 
     for change in None, *generator.permutation(FILE_CHANGES):
         for hour in range(3) if change else ():
@@ -120,6 +121,7 @@ def test_a_recurring_name_is_new_traffic_only_at_another_time(cluster):
         write_snapshot(root / f"hour-{hour:02}", generate_table("ids", hour))
         write_stated_time(root / f"hour-{hour:02}", 3600 * hour)
     publish_retrain(client, "hour-02", logical_time=2 * 3600, **settings)
+    stop_follow_ups(client)
 
     for hour in range(3):
         change_files(root / f"hour-{hour:02}", "touch", None)
@@ -138,6 +140,7 @@ def test_a_name_without_a_time_may_be_a_correction_or_new_traffic(cluster):
     client, directory = cluster.client, cluster.data_directory / "latest"
     write_snapshot(directory, generate_table("ids", 0, 60_000))
     publish_retrain(client, "latest", **SETTINGS["ids"])
+    stop_follow_ups(client)
 
     change_files(directory, "touch", None)
     publish_retrain(client, "latest", **SETTINGS["ids"])

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from testing.known_issues import check_expectation, expect_known_issue
-from testing.retrains import publish_retrain, retrain_hour, run_retrain
+from testing.retrains import publish_retrain, retrain_hour, run_retrain, stop_follow_ups
 from testing.shards import build_columns, write_columns
 
 
@@ -31,6 +31,7 @@ def test_replaced_files_are_in_sample_only_if_they_keep_the_rows(start_cluster, 
         (directory / "_SUCCESS").touch()
     client = start_cluster(tmp_path / "data", "--workers=1", replica_count=1).client
     publish_retrain(client, name, **settings)
+    stop_follow_ups(client)
     replacements = {
         "more new rows": (build_columns(6000, seed=2), False),
         "as many new rows": (build_columns(5000, seed=3), False),
@@ -59,6 +60,7 @@ def test_new_rows_of_a_stratified_sample_are_not_in_sample(start_cluster, tmp_pa
     write_columns(path, first)
     client = start_cluster(tmp_path / "data", "--workers=1", replica_count=1).client
     publish_retrain(client, "hour-1", **settings)
+    stop_follow_ups(client)
     write_columns(path, second)
     assert not run_retrain(client, "hour-1", publish=False, **settings).served_evaluation.is_in_sample
 
@@ -74,6 +76,7 @@ def test_numeric_features_after_many_categories_are_compared(start_cluster, tmp_
     write_columns(path, first)
     client = start_cluster(tmp_path / "data", "--workers=1", replica_count=1).client
     publish_retrain(client, "hour-1", categorical=["country"])
+    stop_follow_ups(client)
     for columns, expected in (second, False), ({name: values[25:] for name, values in first.items()}, True):
         write_columns(path, columns)
         status = run_retrain(client, "hour-1", publish=False, categorical=["country"])
@@ -88,6 +91,7 @@ def test_new_rows_with_one_feature_beside_many_strata_are_not_in_sample(start_cl
     write_columns(path, first)
     client = start_cluster(tmp_path / "data", "--workers=1", replica_count=1).client
     publish_retrain(client, "hour-1", categorical=["country"])
+    stop_follow_ups(client)
     write_columns(path, second)
     evaluation = run_retrain(client, "hour-1", publish=False, categorical=["country"]).served_evaluation
     check_expectation(not evaluation.is_in_sample, evaluation)
@@ -97,6 +101,7 @@ def test_a_large_holdout_does_not_make_new_rows_in_sample(start_cluster, tmp_pat
     write_columns(path := tmp_path / "data/hour-1/part.parquet", columns := build_columns(5000, seed=0))
     client = start_cluster(tmp_path / "data", "--workers=1", "--holdout-fraction=0.3", replica_count=1).client
     publish_retrain(client, "hour-1")
+    stop_follow_ups(client)
     for seed in range(6):
         write_columns(path, build_columns(5000, seed=seed) if seed else {k: v[::-1] for k, v in columns.items()})
         assert run_retrain(client, "hour-1", publish=False).served_evaluation.is_in_sample == (seed == 0)

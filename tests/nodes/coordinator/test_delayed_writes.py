@@ -9,7 +9,7 @@ import pytest
 
 from detnewton.errors import DetnewtonError
 from testing.commands import run_command
-from testing.retrains import publish_retrain
+from testing.retrains import publish_retrain, stop_follow_ups
 from testing.shards import write_shards
 from testing.waiting import wait_until
 from tests.nodes.coordinator.plain_http import read_revision, send_request, send_write
@@ -102,6 +102,7 @@ def test_waiting_succeeds_only_if_the_retrains_model_is_in_service(start_cluster
         return run_command("retrain", *arguments, "--wait", "--state-directory", cluster.state_directory)
 
     good = publish_retrain(client, "hour-1")
+    stop_follow_ups(client)
     (data_directory / "hour-1").rename(data_directory / ".good")
     write_shards(data_directory / "hour-1", shard_count=2, seed=9)
     corrected = publish_retrain(client, "hour-1")

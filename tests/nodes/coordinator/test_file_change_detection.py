@@ -3,7 +3,7 @@
 import os
 
 from testing.reference import compute_model_gap
-from testing.retrains import publish_retrain
+from testing.retrains import publish_retrain, stop_follow_ups
 from testing.shards import build_columns
 from testing.snapshot_files import write_file, write_snapshot
 
@@ -13,6 +13,7 @@ def test_repeated_retrain_reads_a_file_that_was_replaced_with_its_size_and_time(
     (path,) = write_snapshot(tmp_path / "data", {"part.parquet": columns})
     client = start_cluster(tmp_path / "data", replica_count=1).client
     first = publish_retrain(client, "hour", gate=False)
+    stop_follow_ups(client)
     assert compute_model_gap(client.get_model(), [path]) <= 1e-8
 
     original = path.stat()
@@ -37,6 +38,7 @@ def test_follow_up_does_not_publish_less_coverage_than_the_model_in_service(tmp_
         tmp_path / "data", "--workers=1", "--set=snapshots.max_shard_rows=2000", replica_count=1
     ).client
     publish_retrain(client, "hour", gate=False)
+    stop_follow_ups(client)
     content, original = path.read_bytes(), path.stat()
     for data, expected_state in (bytes(len(content)), "failed"), (content, "published"):
         path.write_bytes(data)

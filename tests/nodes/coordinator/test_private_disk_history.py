@@ -17,6 +17,7 @@ from detnewton.storage.log.entry import Channel
 from testing.commands import run_successfully
 from testing.deployment import run_deployment, run_node
 from testing.known_issues import check_expectation, expect_known_issue
+from testing.retrains import stop_follow_ups
 from testing.shards import build_columns, write_columns
 from testing.waiting import wait_until, wait_until_async
 from tests.nodes.coordinator.idle_leader import submit_snapshot
@@ -141,6 +142,7 @@ def test_correction_replaces_the_accepted_click_rate_of_its_first_version(site):
 @pytest.mark.parametrize("has_times", [True, False])
 def test_new_rows_under_a_constant_name_are_out_of_sample(site, has_times):
     with site.run_cluster(has_root=has_times) as client:
+        stop_follow_ups(client)
         statuses = [
             publish_snapshot(client, site.write_snapshot("latest", hour, hour=hour if has_times else None))[0]
             for hour in range(3)
@@ -287,6 +289,7 @@ def test_worse_id_model_of_new_rows_under_a_constant_name_is_rejected(site, has_
 
     states = []
     with site.run_cluster(has_root=has_times) as client:
+        stop_follow_ups(client)
         for hour, id_l2 in enumerate([2e-4, 3e-3]):
             name = site.write_snapshot("latest", hour, add_ids, hour=hour if has_times else None)
             retrain_id = client.submit_retrain(name, ids=["ad"], id_l2=id_l2, minimum_coverage=1)
