@@ -7,7 +7,9 @@ from detnewton.control.planning import Observations, list_correctable_retrains
 from detnewton.control.shard_seals import build_content_command
 from detnewton.control.state import FileSet, Retrain
 from detnewton.formats.shard_listings import has_new_files
+from detnewton.formats.snapshot_manifest import SnapshotManifest
 from detnewton.nodes.coordinator.inputs.listing import identify_files
+from detnewton.nodes.coordinator.inputs.window import WindowListing
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 
 STABLE_SECONDS = 1.0
@@ -41,9 +43,17 @@ async def watch_corrections(term: LeaderTerm) -> None:
 
 
 def _index_retrains(term: LeaderTerm) -> dict[tuple[str, int], Retrain]:
-    """Return the retrains that may get a follow-up, by id and attempt number."""
+    """Return the retrains that may get a follow-up, by id and attempt number.
+
+    Releases up to 0.5.1 stored no seal. They listed before each publication, and their digests are not comparable.
+    """
     retrains = list_correctable_retrains(term.state, term.config, time.time())
-    return {(retrain.id, retrain.attempt.number): retrain for retrain in retrains}
+    return {(retrain.id, retrain.attempt.number): retrain for retrain in retrains if _has_seal(retrain)}
+
+
+def _has_seal(retrain: Retrain) -> bool:
+    """An attempt that has failed for its coverage may have saved no round, so its retrain's result counts too."""
+    return any(attempt and attempt.seal_digest for attempt in (retrain.attempt, retrain.result))
 
 
 async def _wait_for_correction(term: LeaderTerm, key: tuple[str, int], term_start_time: float) -> FileSet | None:
@@ -59,26 +69,50 @@ async def _wait_for_correction(term: LeaderTerm, key: tuple[str, int], term_star
             )
         await asyncio.sleep(pause_seconds)
         start_time = time.monotonic()
-        files = await _list_files(term, retrain)
+        listing = await _list_files(term, retrain)
+        files = identify_files(listing) if listing else None
         pause_seconds = max(STABLE_SECONDS, _PAUSE_FACTOR * (time.monotonic() - start_time))
-        if files is not None:
+        if listing and files:
             # The root of an earlier leader may be a mirror, whose files have other change times.
             is_inherited = (retrain.attempt.finished_at or 0.0) < term_start_time
             if files.digest == sealed.digest or (is_inherited and files.has_same_keys(sealed)):
                 return None
             if previous is not None and previous.digest == files.digest:
-                return files
+                return None if is_inherited and await _predates_seal(term, retrain, listing) else files
         previous = files
     return None
+
+
+async def _predates_seal(term: LeaderTerm, retrain: Retrain, listing: WindowListing) -> bool:
+    """Return whether a changed snapshot of `listing` was last written before the sealed one, as in a lagging mirror."""
+    if (seal := await term.lister.find_seal(term.state, retrain)) is None:
+        return False
+    sealed_manifests = {manifest.snapshot: manifest for manifest in seal.snapshots}
+    return any(
+        sealed.site_digests != manifest.site_digests and _find_last_change(manifest) < _find_last_change(sealed)
+        for manifest in listing.snapshots
+        if (sealed := sealed_manifests.get(manifest.snapshot))
+    )
+
+
+def _find_last_change(manifest: SnapshotManifest) -> int:
+    """Return the latest change time of any file in nanoseconds. It is 0 for an object store."""
+    return max(manifest.file_columns.change_times_ns, default=0)
 
 
 async def _wait_for_new_shard_files(term: LeaderTerm, key: tuple[str, int]) -> bool:
     """Return whether designated workers have files that the attempt's seal lacks.
 
-    They are asked again while a connected source lists nothing, because its disk may be in the middle of a rewrite, and
-    while a follow-up's seal is unpublished, because the shard without which it was abandoned may return.
+    They are asked again until every source has listed once: its disk may be in the middle of a rewrite, or it may not
+    have connected to a new leader yet. They are also asked while a follow-up's seal is unpublished, because the shard
+    without which it was abandoned may return.
     """
+    listed_shards: set[str] = set()
+    absent_workers: set[str] = set()  # Nobody is asked until one of these sources is connected.
     while (retrain := _index_retrains(term).get(key)) and (seal := term.state.shard_seals.get(retrain.id)):
+        if absent_workers and not any(map(term.shard_lister.is_connected, absent_workers)):
+            await asyncio.sleep(STABLE_SECONDS)
+            continue
         if (listing := await term.lister.find_seal(term.state, retrain)) is None:
             return False
         catalogs, sites = listing.snapshots, term.state.suspended_sites
@@ -86,25 +120,24 @@ async def _wait_for_new_shard_files(term: LeaderTerm, key: tuple[str, int]) -> b
         fresh = await term.shard_lister.list_shards(catalogs, sites, seal)
         if any(has_new_files(seal.listings.get(item.digest, {}), fresh[item.snapshot]) for item in catalogs):
             return True
-        sealed, listed = seal.listings.get(catalogs[0].digest, {}), fresh[catalogs[0].snapshot]
-        has_silent_source = any(
-            shard not in listed and term.shard_lister.is_connected(item.worker) for shard, item in sealed.items()
-        )
+        listed_shards.update(fresh[catalogs[0].snapshot])
+        sealed = seal.listings.get(catalogs[0].digest, {})
+        silent_workers = {item.worker for shard, item in sealed.items() if item.worker and shard not in listed_shards}
         is_published = (
             build_content_command(retrain.id, catalogs, seal).content_digest == retrain.attempt.content_digest
         )
-        if is_published and not has_silent_source:
+        if is_published and not silent_workers:
             return False
+        absent_workers = silent_workers if is_published else set()
         await asyncio.sleep(
             max(STABLE_SECONDS, min(_PAUSE_FACTOR * (time.monotonic() - start_time), _MAX_PAUSE_SECONDS))
         )
     return False
 
 
-async def _list_files(term: LeaderTerm, retrain: Retrain) -> FileSet | None:
+async def _list_files(term: LeaderTerm, retrain: Retrain) -> WindowListing | None:
     """Return None while the snapshot is incomplete or invalid, or the storage fails."""
     try:
-        listing = await term.lister.list_files(term.state, retrain.request, retrain.attempt, trusts_cache=False)
+        return await term.lister.list_files(term.state, retrain.request, retrain.attempt, trusts_cache=False)
     except Exception:  # Whatever the files contain, it must not end the term.
         return None
-    return identify_files(listing)
