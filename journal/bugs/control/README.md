@@ -191,3 +191,4 @@
 - [Commands refused a cross of a column named `label` that was not the label](cross-refused-for-default-label.md)
 - [During a suspension, windows skipped the hour that was rejected for lacking that site](suspension-keeps-site-verdict.md)
 - [A superseded follow-up cleared another retrain's rejection from the metrics](superseded-follow-up-hides-rejection.md)
+- [An upgrade started a follow-up on unchanged files](upgrade-starts-follow-up.md)

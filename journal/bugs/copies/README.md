@@ -73,3 +73,6 @@
 - [A truncated copy set the coverage's denominator](truncated-copy-sets-coverage-denominator.md)
 - [Two delayed models kept each other from giving up a file](two-models-keep-lost-file.md)
 - [A window assigned the next cycle's files to the last one](window-blocks-next-cycle.md)
+- [A new leader's lagging mirror undid a correction](lagging-mirror-undoes-correction.md)
+- [A failover lost the follow-up for a designated worker's correction](failover-misses-shard-correction.md)
+- [A follow-up dropped an older snapshot that was being rewritten](follow-up-drops-rewritten-snapshot.md)

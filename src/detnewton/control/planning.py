@@ -73,7 +73,7 @@ def plan_commands(
         for retrain in list_correctable_retrains(state, config, now):
             key = retrain.id, retrain.attempt.number
             files = observations.corrections.get(key)
-            if files and retrain.attempt.files and _is_correction(retrain.attempt.files, files):
+            if files and retrain.attempt.files and is_correction(retrain.attempt.files, files):
                 planned.append(commands.StartFollowUp(retrain.id, files))
             elif key in observations.resealed_keys:
                 planned.append(commands.StartFollowUp(retrain.id))
@@ -118,7 +118,7 @@ def list_correctable_retrains(state: ClusterState, config: DeploymentConfig, now
     return retrains
 
 
-def _is_correction(sealed: FileSet, files: FileSet) -> bool:
+def is_correction(sealed: FileSet, files: FileSet) -> bool:
     """Return whether `files` replace `sealed` without a request. Only a request accepts fewer files or snapshots."""
     has_lost_files = files.file_count < sealed.file_count or files.older_file_count < sealed.older_file_count
     if files.window_keys.keys() != sealed.window_keys.keys():  # A late snapshot may have displaced the oldest one.

@@ -1,9 +1,10 @@
 """Lists a published retrain's window once more, so that a correction that its seal has missed gets a follow-up."""
 
 import asyncio
+import math
 import time
 
-from detnewton.control.planning import Observations, list_correctable_retrains
+from detnewton.control.planning import Observations, is_correction, list_correctable_retrains
 from detnewton.control.shard_seals import build_content_command
 from detnewton.control.state import FileSet, Retrain
 from detnewton.formats.shard_listings import has_new_files
@@ -57,7 +58,10 @@ def _has_seal(retrain: Retrain) -> bool:
 
 
 async def _wait_for_correction(term: LeaderTerm, key: tuple[str, int], term_start_time: float) -> FileSet | None:
-    """Return the changed files, or None once they are unchanged or the attempt can no longer get a follow-up."""
+    """Return the changed files, or None once they are unchanged or the attempt can no longer get a follow-up.
+
+    A window that lacks a sealed file or snapshot may be in the middle of a rewrite, so it is listed again.
+    """
     previous: FileSet | None = None
     pause_seconds: float | None = None
     while retrain := _index_retrains(term).get(key):
@@ -77,16 +81,26 @@ async def _wait_for_correction(term: LeaderTerm, key: tuple[str, int], term_star
             is_inherited = (retrain.attempt.finished_at or 0.0) < term_start_time
             if files.digest == sealed.digest or (is_inherited and files.has_same_keys(sealed)):
                 return None
-            if previous is not None and previous.digest == files.digest:
-                return None if is_inherited and await _predates_seal(term, retrain, listing) else files
+            if previous is not None and previous.digest == files.digest and is_correction(sealed, files):
+                if (seal := await term.lister.find_seal(term.state, retrain)) is None:
+                    return files
+                if is_inherited and _predates_seal(listing, seal):
+                    return None
+                if not _lacks_sealed_snapshot(listing, seal):
+                    return files
         previous = files
     return None
 
 
-async def _predates_seal(term: LeaderTerm, retrain: Retrain, listing: WindowListing) -> bool:
+def _lacks_sealed_snapshot(listing: WindowListing, seal: WindowListing) -> bool:
+    """Return whether an older snapshot has left the window, although no newer one has displaced it."""
+    times = {manifest.snapshot: listing.logical_times[manifest.snapshot] for manifest in listing.snapshots[1:]}
+    absent_names = (manifest.snapshot for manifest in seal.snapshots[1:] if manifest.snapshot not in times)
+    return any(seal.logical_times[name] > min(times.values(), default=-math.inf) for name in absent_names)
+
+
+def _predates_seal(listing: WindowListing, seal: WindowListing) -> bool:
     """Return whether a changed snapshot of `listing` was last written before the sealed one, as in a lagging mirror."""
-    if (seal := await term.lister.find_seal(term.state, retrain)) is None:
-        return False
     sealed_manifests = {manifest.snapshot: manifest for manifest in seal.snapshots}
     return any(
         sealed.site_digests != manifest.site_digests and _find_last_change(manifest) < _find_last_change(sealed)

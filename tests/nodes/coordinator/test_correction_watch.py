@@ -1,7 +1,9 @@
-"""A new leader repeats the listing after a publication, because its predecessor may not have finished it."""
+"""The listing after a publication. A new leader repeats it, because its predecessor may not have finished it."""
 
 import asyncio
+import itertools
 import os
+import shutil
 import time
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
@@ -26,9 +28,9 @@ from tests.nodes.coordinator.idle_leader import (
 )
 
 
-def write_snapshot(root, row_count):
-    path = write_columns(root / "hour-1/east.parquet", build_columns(row_count))
-    (root / "hour-1/_SUCCESS").touch()
+def write_snapshot(root, row_count, name="hour-1"):
+    path = write_columns(root / name / "east.parquet", build_columns(row_count))
+    (root / name / "_SUCCESS").touch()
     return path
 
 
@@ -46,9 +48,9 @@ def advance_change_time(path, earlier_path):
 async def run_unwatched_leader(directory, monkeypatch, *init_options):
     """Yield a leader whose first term ends before it has listed anything after a publication."""
 
-    async def publish_snapshot():
+    async def publish_snapshot(name="hour-1", **settings):
         await wait_until_async(leader.hub.get_workers)
-        retrain_id = await submit_snapshot(leader.term, None, "hour-1", gate=False)
+        retrain_id = await submit_snapshot(leader.term, None, name, gate=False, **settings)
         await wait_until_async(lambda: leader.term.saved_state.retrains[retrain_id].is_finished)
         return leader.term.state.retrains[retrain_id]
 
@@ -127,3 +129,31 @@ async def test_publication_of_an_earlier_release_gets_no_follow_up(deployment, t
         write_snapshot(tmp_path / "data", 20)
         assert not attempt.seal_digest
         assert await correction_watch._wait_for_correction(term, (retrain_id, attempt.number), time.time()) is None
+
+
+@pytest.mark.parametrize(("first_hour", "removal"), [(0, "marker"), (0, "directory"), (1, "marker")])
+async def test_follow_up_waits_for_an_older_snapshot_that_is_being_rewritten(
+    tmp_path, monkeypatch, first_hour, removal
+):
+    """Meanwhile a window of 2 has `hour-0` instead of `hour-1`, or no older snapshot."""
+
+    async def rewrite_before_third_listing(*arguments):
+        if next(listing_numbers) == 3:
+            write_snapshot(root, 1500, "hour-1")
+        return await list_files(*arguments)
+
+    root, list_files, listing_numbers = tmp_path / "data", correction_watch._list_files, itertools.count(1)
+    for hour in range(first_hour, 3):
+        write_snapshot(root, 1000 + hour, f"hour-{hour}")
+    monkeypatch.setattr(correction_watch, "_list_files", rewrite_before_third_listing)
+    monkeypatch.setattr(correction_watch, "STABLE_SECONDS", 0.0)
+    async with run_unwatched_leader(tmp_path / "deployment", monkeypatch, "--data", root) as cluster:
+        with run_node(*cluster.worker_command, "--name=pool-default"):
+            retrain = await cluster.publish_snapshot("hour-2", window=2)
+        if removal == "marker":
+            (root / "hour-1/_SUCCESS").unlink()
+        else:
+            shutil.rmtree(root / "hour-1")
+        key = retrain.id, retrain.attempt.number
+        files = await correction_watch._wait_for_correction(cluster.leader.term, key, term_start_time=0.0)
+    assert list(files.window_keys) == ["hour-1"] and files.window_keys != retrain.attempt.files.window_keys
