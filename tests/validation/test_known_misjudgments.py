@@ -23,7 +23,9 @@ def test_one_hour_in_former_units_does_not_discard_the_window():
         values = generator.normal(size=10_000)
         hours.append(build_hour(number, generator, 5 * values + 15 + 273 * (number in (4, 5, 6, 7, 9)), 0.8 * values))
     for count in range(1, 9):
-        assert not trainer.run_retrain(hours[:count]).violations
+        result = trainer.run_retrain(hours[:count])
+        assert bool(result.violations) == (count == 5)
+        trainer.publish_result(result)
     trainer.run_retrain(hours[:9])
     assert compute_log_loss(trainer.model, hours[9]) < 0.5
 
@@ -57,7 +59,6 @@ def check_last_hour_is_harmless(hours, fresh_columns):
     check_expectation(losses[-1] < 1.02 * losses[-2], losses)
 
 
-@expect_known_issue("a nearly saturated fit hides the dispersion")
 def test_click_rates_of_a_ninth_of_the_rows_give_no_worse_model():
     generator = np.random.default_rng(3)
     *hours, fresh_columns = (

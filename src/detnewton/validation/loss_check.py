@@ -15,6 +15,7 @@ from detnewton.validation.overfitting import Losses, compute_losses, estimate_op
 from detnewton.validation.served_model import InputChange
 
 _DEVIATION_COUNT = 3.0
+_DISPERSION_DEVIATION_COUNT = 2.0
 _MAX_OPTIMISM_RATIO = 1.0
 """Of the optimism to the training loss. Beyond it the rows are nearly separable, and the estimate does not hold."""
 MAX_NOISE_ALLOWANCE = 0.02
@@ -23,12 +24,16 @@ _MIN_HELD_OUT_CLICK_COUNT = 30
 _CREDIT_MARGIN_SHARE = 2 / _DEVIATION_COUNT
 _MAX_INTERCEPT_GAIN = 0.99
 _MIN_COPY_RATIO = 2.0
-_MIN_ROWS_PER_PARAMETER, _MAX_ROW_FALL = 4.0, 10.0
-"""A table with one row for each category always has that few rows, so their count must also have fallen."""
+_ROUNDING_SHARE = 1e-9
+"""A difference of two sums that is below this share of them is a rounding error."""
+_MIN_RESIDUAL_SHARE = 0.25
+"""Of the distinct rows: the fewest degrees of freedom that their residuals are assumed to have."""
 _MAX_OVERCOUNT_SHARE = 1 / 3
 """Of the ids' parameter count, which ignores the correlations of unlinked fields. See journal/decisions/id-gate.md."""
+_MAX_ID_ALLOWANCE = 0.03
+"""Of the log-loss: the most by which the measured loss without that overcount may lower the expected one."""
 _ID_MARGIN_DISCOUNT = 1 - 1 / _DEVIATION_COUNT
-"""The measured loss of ids is too high by that overcount, so one standard deviation bounds it from above."""
+"""The measured loss of ids is too high by `_MAX_OVERCOUNT_SHARE`, so one standard deviation bounds it from above."""
 
 
 class LossChange(NamedTuple):
@@ -60,23 +65,19 @@ class LossComparison:
     """The candidate's clicks over those of the model in service. It stands in for an unknown `served.optimism`."""
     input_change: InputChange
     row_count: float = math.inf
+    continuous_feature_count: int = 0
+    """The features with more than two values."""
 
     @property
     def entropy(self) -> float:
         return compute_entropy(self.window.click_rate)
 
     @property
-    def _lacks_rows(self) -> bool:
-        """The impressions of an aggregated row share what the model cannot fit, so few such rows are overfitted too."""
-        has_lost_rows = _MAX_ROW_FALL * self.row_count < (self.served.row_count or 0)
-        return has_lost_rows and self.row_count < _MIN_ROWS_PER_PARAMETER * self.parameter_count
-
-    @property
     def _id_share(self) -> float:
         return self.id_parameter_count / max(self.parameter_count, 1.0)
 
     @cached_property
-    def _weight_sum(self) -> float:
+    def weight_sum(self) -> float:
         return sum(float(values[:2].sum()) for values in self.sums.snapshots.values())
 
     @cached_property
@@ -94,23 +95,50 @@ class LossComparison:
         return estimate_optimism(self.window, self.sums.histograms, self.score_center, self.parameter_count)
 
     @cached_property
+    def _copy_ratio(self) -> float:
+        """Return the rise of the number of copies of a row since the model in service, or 1 for a small one."""
+        ratio = self._copy_factor / (self.served.copy_factor or math.inf)
+        return ratio if ratio >= _MIN_COPY_RATIO else 1.0
+
+    @cached_property
+    def _residual_row_count(self) -> float:
+        """Return the degrees of freedom that the fit leaves to the residuals of the distinct rows."""
+        distinct_count = self.row_count / self._copy_ratio
+        return max(distinct_count - self.parameter_count, distinct_count * _MIN_RESIDUAL_SHARE)
+
+    @cached_property
     def dispersion(self) -> float:
         """The variance of aggregated rows' residuals over that of independent impressions, and at least 1."""
         squares, variances = self.sums.dispersion_sums
-        residual_share = max(1 - self.parameter_count / self.row_count, 1 / _MIN_ROWS_PER_PARAMETER)
-        return max(1.0, squares / variances / residual_share) if variances else 1.0
+        if not variances:
+            return 1.0
+        return max(1.0, squares / variances * self.row_count / self._copy_ratio / self._residual_row_count)
+
+    def _bound_dispersion(self) -> float:
+        """Return the measured dispersion, raised to that of the model in service as far as its noise allows."""
+        degree_count = self.row_count / self._copy_ratio - self.parameter_count
+        min_ratio = 1 - _DISPERSION_DEVIATION_COUNT * math.sqrt(2 / max(degree_count, 1.0))
+        upper_bound = self.dispersion / min_ratio if min_ratio > 0 else math.inf
+        return max(self.dispersion, min(self.served.dispersion, upper_bound))
 
     @cached_property
     def optimism(self) -> float:
         """The dispersion multiplies the optimism, as copies do.
 
         Only a rise of that product counts, because a residual that recurs in every hour is no noise.
+        See journal/decisions/gate-small-hours.md.
         """
         optimism, served_excess = self._copied_optimism, (self.served.dispersion - 1) * self.served_optimism
-        dispersed = self.dispersion * self._independent_optimism
-        if self.window.current is None or dispersed < _MIN_COPY_RATIO * (served_excess + self.served_optimism):
+        if self.window.current is None or not self.sums.dispersion_sums[1]:
             return optimism
-        return max(optimism, min(dispersed - served_excess, 2 * (self.window.current - self.window.candidate)))
+        # New rows have other values of the continuous features than the few aggregated ones, so the excess loss on
+        # them is this multiple of the gain in training. The rows of a table of categories recur, and have no such loss.
+        excess_ratio = 1 + min(self.continuous_feature_count, self.parameter_count) / self._residual_row_count
+        dispersed = (1 + excess_ratio) / 2 * self._bound_dispersion() * self._copy_ratio * self._independent_optimism
+        if dispersed < _MIN_COPY_RATIO * (served_excess + self.served_optimism):
+            return optimism
+        max_optimism = (1 + excess_ratio) * (self.window.current - self.window.candidate)
+        return max(optimism, min(dispersed - served_excess, max_optimism))
 
     @cached_property
     def _copied_optimism(self) -> float:
@@ -119,10 +147,10 @@ class LossComparison:
         Only an increase of the copies counts, because the model in service is valued as if its rows were independent.
         A model's gain on its own rows is half of its optimism, so the measured gain limits the estimate.
         """
-        optimism, copy_ratio = self._independent_optimism, self._copy_factor / (self.served.copy_factor or math.inf)
-        if copy_ratio < _MIN_COPY_RATIO or self.window.current is None:
+        optimism = self._independent_optimism
+        if self.window.current is None:
             return optimism
-        return max(optimism, min(copy_ratio * optimism, 2 * (self.window.current - self.window.candidate)))
+        return max(optimism, min(self._copy_ratio * optimism, 2 * (self.window.current - self.window.candidate)))
 
     @cached_property
     def served_optimism(self) -> float:
@@ -157,10 +185,18 @@ class LossComparison:
         lower_bound = self._compute_lower_bound(self.sums.snapshots, window)
         upper_bound = (1 + measured + margin * (1 - _ID_MARGIN_DISCOUNT * self._id_share)) * intercept_ratio - 1
         upper_bound += extrapolation / current_loss
-        is_verified = optimism <= _MAX_OPTIMISM_RATIO * window.candidate and not self._lacks_rows
+        is_verified = optimism <= _MAX_OPTIMISM_RATIO * window.candidate
         if not is_verified:
             lower_bound, upper_bound, predicted = -1.0, math.inf, max(predicted, measured)
-        expected = max(min(predicted, upper_bound), lower_bound)
+        expected = min(predicted, upper_bound)
+        if is_verified:
+            # The prediction assumes no drift, and is about twice the true increase if the penalty shrinks the ids.
+            id_bound = (
+                1 + self._measure_change(window, current_loss) + margin / _DEVIATION_COUNT
+            ) * intercept_ratio - 1
+            id_bound += extrapolation / current_loss
+            expected = min(expected, max(id_bound, expected - _MAX_ID_ALLOWANCE * self._id_share))
+        expected = max(expected, lower_bound)
         change = self._apply_held_out_rows(LossChange(expected, lower_bound, is_verified), intercept_ratio)
         return change._replace(is_verified=False) if self.input_change.has_unknown_mean else change
 
@@ -174,7 +210,18 @@ class LossComparison:
 
     def bound_change(self, ages: Collection[int]) -> float:
         """Return a lower bound on the relative change of the log-loss on the traffic of the snapshots `ages`."""
-        parts = {age: values for age, values in self.sums.snapshots.items() if age in ages}
+        return self._bound_parts({age: values for age, values in self.sums.snapshots.items() if age in ages})
+
+    def bound_change_in_range(self) -> float:
+        """Return a lower bound on the relative change of the log-loss on the rows within the accepted ranges."""
+        parts = {}
+        for age, values in self.sums.snapshots.items():
+            difference = values - self.sums.outliers.get(age, 0.0)
+            if (difference > _ROUNDING_SHARE * values).all():
+                parts[age] = difference
+        return self._bound_parts(parts)
+
+    def _bound_parts(self, parts: dict[int, np.ndarray]) -> float:
         if not parts or (losses := compute_losses(np.sum(list(parts.values()), axis=0))) is None:
             return -1.0
         return self._compute_lower_bound(parts, losses)
@@ -198,7 +245,7 @@ class LossComparison:
         """
         if not self.id_parameter_count or self.volume_ratio >= 1:
             return 0.0
-        return (1 - self.volume_ratio) * float(self.sums.divergences.sum()) / self._weight_sum
+        return (1 - self.volume_ratio) * float(self.sums.divergences.sum()) / self.weight_sum
 
     def bound_omitted_feature_loss(self) -> float:
         """Return the relative increase of the log-loss of the model in service if it had only the candidate's inputs.
@@ -208,7 +255,7 @@ class LossComparison:
         if self.sums.correction_sums is None or not self.window.current:
             return 0.0
         noise = self.input_change.parameter_share * self.served_optimism / 2
-        return max(0.0, float(self.sums.correction_sums[0]) / self._weight_sum - noise) / self.window.current
+        return max(0.0, float(self.sums.correction_sums[0]) / self.weight_sum - noise) / self.window.current
 
     def _estimate_intercept_ratio(self, current_loss: float) -> float:
         """Return `current_loss` over that with a refitted intercept, if the miscalibration may not exist in service.
@@ -217,7 +264,7 @@ class LossComparison:
         The divergence of the two click rates is the gain of a constant model. Varying predictions have less curvature,
         so they need a larger shift and gain more.
         """
-        predicted_rate, curvature = (value / self._weight_sum for value in self.sums.current_moments)
+        predicted_rate, curvature = (value / self.weight_sum for value in self.sums.current_moments)
         change, rate = self.input_change, self.window.click_rate
         if not ((change.absent_columns or change.adds_offset) and 0 < predicted_rate < 1 and curvature > 0):
             return 1.0
@@ -236,7 +283,7 @@ class LossComparison:
         """
         if self.optimism <= self.served_optimism:
             return 0.0
-        divergence, gain = (float(value) / self._weight_sum for value in self.sums.divergences)
+        divergence, gain = (float(value) / self.weight_sum for value in self.sums.divergences)
         relative_deviation = math.sqrt(2 / max(self.parameter_count, 1.0))
         noise = (self.optimism + self.served_optimism) / 2 * (1 + _DEVIATION_COUNT * relative_deviation)
         discount = (noise / gain) ** 2 if gain > noise else 1.0
