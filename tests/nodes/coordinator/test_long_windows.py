@@ -21,7 +21,7 @@ from detnewton.nodes.coordinator.retrains import correction_watch
 from detnewton.nodes.coordinator.retrains.driver import MachineDriver
 from detnewton.readers.errors import DataUnavailableError
 from detnewton.storage.log.entry import Channel
-from detnewton.training.scheduler import planning
+from detnewton.training.scheduler.table_builder import TableBuilder
 from testing.commands import run_command
 from testing.deployment import run_node
 from testing.reference import compute_model_gap
@@ -43,7 +43,7 @@ async def cluster(tmp_path, monkeypatch):
     for hour in range(4):
         write_file(root, hour, 0)
         write_file(root, hour, 1)
-    build_table = planning._TableBuilder.build_table
+    build_table = TableBuilder.build_table
 
     list_files, is_after_publication = correction_watch._list_files, contextvars.ContextVar("flag", default=False)
 
@@ -64,7 +64,7 @@ async def cluster(tmp_path, monkeypatch):
         return table
 
     monkeypatch.setattr(snapshots, "list_snapshot_files", record_listing)
-    monkeypatch.setattr(planning._TableBuilder, "build_table", record_plan)
+    monkeypatch.setattr(TableBuilder, "build_table", record_plan)
     monkeypatch.setattr(listing, "run_in_daemon_thread", run_in_context)
     monkeypatch.setattr(window, "MIN_CACHED_FILE_COUNT", 1)
     monkeypatch.setattr(correction_watch, "_list_files", list_after_publication)
