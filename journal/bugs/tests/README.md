@@ -36,3 +36,4 @@
 - [A fault test sent its request before the replica listened](stale-majority-test-reads-before-start.md)
 - [A replica's follower repaired an entry before the test did](follower-repairs-entry-before-test.md)
 - [A dashboard test read a move of round 1](move-test-reads-first-round.md)
+- [Tests that changed in release 0.6.0](changed-tests-0-6.md)
