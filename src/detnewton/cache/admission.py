@@ -29,7 +29,7 @@ DEADLOCK_TIMEOUT_SECONDS = 1.0
 _MEMORY_TIMEOUT_SECONDS = 30.0
 """A pilot, or the evaluation of a stopped scan, holds chunks that no scan accounts for. It ends within this time."""
 _MAX_LOADING_SHARE = 1 / 5
-"""Of the rows' memory, which summaries leave to the chunks that are being loaded, unless two of those need more."""
+"""The share of the rows' memory that summaries leave to loading chunks, unless two such chunks need more."""
 
 
 class ChunkAdmission:

@@ -18,7 +18,7 @@ from detnewton.readers.stores.read_timeouts import ReadTimer
 
 _STALL_TIMEOUT_SECONDS = 5.0
 _STALLED_PARSER_SHARE = 0.75
-"""As `PARSER_SHARE`, with the stalled reads. They keep their buffers until their `ReadTimer` expires."""
+"""`PARSER_SHARE`, including the stalled reads, which keep their buffers until their `ReadTimer` expires."""
 
 
 class LoadCancelledError(Exception):
@@ -27,29 +27,29 @@ class LoadCancelledError(Exception):
 
 @dataclass(eq=False)
 class Load:
-    """It belongs to its cached splits, so it continues if a new allocation has them under other indices."""
+    """A load belongs to its cached splits, so it continues if a new allocation has them under other indices."""
 
     members: list[CachedSplit]
-    """Those that it still serves. One without an owner is expected to get one."""
+    """The cached splits that the load still serves. A split without an owner is expected to get one."""
     owners: Mapping[CachedSplit, PipelineSplit]
     parser_byte_count: int
     """Reserved from its start to its end, unless it stalls in the checks that precede parsing."""
     has_passed_checks: bool
     loaded_sibling: CachedSplit | None
-    """It supplies the tiles."""
+    """The already loaded split that supplies the tiles, if any."""
     timer: ReadTimer
     """The loads for which it is disabled hold only chunks, of up to `PARSER_SHARE` together."""
     has_released_parser_bytes: bool = False
     reserved_byte_count: int = 0
-    """For the rows of the chunk that it is decoding."""
+    """The memory reserved for the rows of the chunk that is being decoded."""
     buffer_byte_count: int = 0
-    """For decoding that chunk."""
+    """The memory reserved for the buffers that decode the current chunk."""
     retained_byte_count: int = 0
-    """For the column chunks of that chunk's row group, which its other chunks decode too."""
+    """The memory for the column chunks of the current row group, which the load's other chunks decode too."""
     retention: ExitStack = field(default_factory=ExitStack)
     """Closing it releases those column chunks."""
     unprobed_byte_count: int = 0
-    """What that chunk reserves, if it reads local Parquet pages that were neither probed nor read before."""
+    """The current chunk's reservation, if it reads local Parquet pages that were neither probed nor read before."""
     needs_memory: bool = False
     progress_time: float = field(default_factory=time.monotonic)
 

@@ -28,11 +28,11 @@ from detnewton.readers.stores.downloads import READ_AHEAD_BYTES
 
 _REMOTE_LOAD_COUNT = 16
 _REMOTE_FILE_COUNT = 128
-"""In all loads. One of many packed files overlaps their requests by itself."""
+"""The limit on remote files in all loads. A load of many packed files overlaps their requests by itself."""
 _SPARE_LOAD_COUNT = 1
 """Beyond the thread count, so that the threads decode while a load waits for storage."""
 _OPEN_FILE_BYTES = 48 * 10**6
-"""Of the process's overhead, for the loads' open files. Under a larger limit, they take more."""
+"""The part of the process's overhead for the loads' open files. Under a larger memory limit, those take more."""
 _RESERVE_SHARE = 1 / 16
 _MAX_RESERVE_BYTES = 384 * 2**20
 """The reserve is the part of the limit that keeps no rows. It serves read buffers and streamed speculative tasks."""
@@ -47,12 +47,12 @@ class PipelineState:
         self.condition = self.cache.condition
         self.allocations: dict[str, SlotAllocation] = {}
         self.splits: list[PipelineSplit] = []
-        """Of all allocations."""
+        """The splits of all allocations."""
         self.owners: dict[CachedSplit, PipelineSplit] = {}
         self.loads: list[Load] = []
         self.scans: set[Scan] = set()
         self.other_buffer_byte_count = 0
-        """Of `SplitPipeline.reserve_buffers`. Such a read may hang for as long as the loads that follow it run."""
+        """The bytes of `SplitPipeline.reserve_buffers`, whose read may hang for as long as the later loads run."""
         self._is_reservation_clipped = False
         self.reserve_matrices()
 

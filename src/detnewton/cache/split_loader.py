@@ -54,9 +54,9 @@ from detnewton.readers.system_memory import is_memory_scarce
 logger = logging.getLogger(__name__)
 
 _MAX_BATCH_SHARE = 0.8
-"""Of the rows' memory. Beside a larger batch, chunks do not become smaller."""
+"""A batch's largest share of the rows' memory. Beside a larger batch, chunks do not become smaller."""
 _MAX_RETAINED_SHARE = 3 / 4
-"""Of a chunk's maximum size: the stored bytes that are kept between the chunks of a row group."""
+"""The stored bytes that are kept between the chunks of a row group, as a share of a chunk's maximum size."""
 
 
 class SplitLoader:

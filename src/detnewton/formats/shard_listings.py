@@ -31,7 +31,7 @@ class ShardListing(msgspec.Struct, frozen=True, array_like=True):
 
 
 ShardListings = Mapping[str, ShardListing]
-"""Of one snapshot, by shard."""
+"""The listings of one snapshot, by shard name."""
 
 
 class ShardSeal(msgspec.Struct, frozen=True, kw_only=True):
@@ -39,7 +39,7 @@ class ShardSeal(msgspec.Struct, frozen=True, kw_only=True):
 
     attempt_number: int
     request_revision: int
-    """That of the request after which all listings that are not outdated were made."""
+    """The revision of a request. Every listing that is not outdated was made after that request."""
     listings: dict[str, dict[str, ShardListing]]
     """By `SnapshotManifest.digest`, then by shard."""
 

@@ -74,7 +74,7 @@ class ManifestFiles(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class SnapshotManifest(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict=True, weakref=True):
-    """It never changes. A correction is another manifest, with another `key`."""
+    """The immutable shards and files of one snapshot. A correction is another manifest, with another `key`."""
 
     snapshot: str
     shard_columns: ManifestShards
@@ -90,17 +90,17 @@ class SnapshotManifest(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict
     withheld_files: list[FileEntry] = []
     """The root's files of the shards that may be incomplete there, and whose source is therefore not the root."""
     table_version: str | None = None
-    """Of a table's partition. A compaction then changes only `change_digests`."""
+    """The table's version, if the snapshot is a partition. A compaction then changes only `change_digests`."""
     has_declared_files: bool = False
     """A table's log or the request names the files, so no worker lists a directory."""
     stated_time: int | None = None
     """The `time` of its `_manifest.json`. None if that has none, or if the snapshot's name states the time."""
     is_marked: bool = False
-    """It has its marker, or what `snapshots.completion` accepts for one."""
+    """The snapshot has its marker, or what `snapshots.completion` accepts for one."""
     marker_identities: MarkerIdentities = {}
-    """Of its marker and its `_manifest.json`. They were the same before and after the listing."""
+    """The identities of the marker and `_manifest.json`, which were the same before and after the listing."""
     input_digest: str = ""
-    """Of the listing and the producer's manifests that it was built from. Equal inputs are not decoded again."""
+    """The digest of the listing and the producer's manifests. Inputs with an equal digest are not decoded again."""
 
     @classmethod
     def from_shards(cls, snapshot: str, shards: Sequence[ShardExpectation], **header: Any) -> Self:
@@ -220,12 +220,12 @@ class Window(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     catalogs: list[SnapshotManifest]
     """Newest first."""
     feature_names: list[str] | None = None
-    """Of the newest snapshot, in file order. None if the leader could not read them, so that the workers must."""
+    """The newest snapshot's features, in file order. None if the leader could not read them, so the workers must."""
     unselected_names: list[str] | None = None
     """The newest snapshot's other columns, as `fold_column_name` names them. None if `feature_names` is."""
     stored_id_columns: list[StoredIdColumn] | None = None
     """The types of the newest snapshot's columns of ids. None if `feature_names` is."""
     row_group_byte_count: int = 0
-    """Of the newest snapshot's largest splittable file, or 0 if it is unknown."""
+    """The size of a row group in the newest snapshot's largest splittable file, or 0 if it is unknown."""
     site_readers: dict[str, tuple[str, ...]] = {}
     """`snapshots.site_readers`"""

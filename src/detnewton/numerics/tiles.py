@@ -40,12 +40,12 @@ class Tiles:
 
     @property
     def row_count(self) -> int:
-        """With the padding rows."""
+        """The number of rows, including the padding rows."""
         return self.tile_count * self.tile_row_count
 
     @property
     def byte_count(self) -> int:
-        """Of tiles that are not a slice of others."""
+        """The size in bytes, which is valid only for tiles that are not a slice of other tiles."""
         return len(self.memory)
 
     @property
@@ -143,7 +143,7 @@ class PanelShape(NamedTuple):
     tile_count: int
     tile_row_count: int
     slot_count: int
-    """In one panel."""
+    """The number of slots in one panel."""
 
     @property
     def stride(self) -> int:

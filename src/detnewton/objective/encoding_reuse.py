@@ -31,7 +31,7 @@ _SHARE_UNIT = 255
 _SAMPLING_SLACK = 1.25
 """Times the distance at which a profile replaces an origin. Sampling error then causes no profile that keeps it."""
 _MAX_MERGED_COUNT = 1024
-"""Of more splits, only evenly spaced ones count towards the quantiles."""
+"""Above this many splits, only evenly spaced splits count towards the quantiles."""
 
 
 def explain_unusable_encoding(model: Model | None, selected_names: list[str], settings: DataSettings) -> str:

@@ -30,7 +30,7 @@ _MAGIC = b"PAR1"
 _TRAILER_BYTES = 8
 _LOCAL_REPORT_BYTES = 2**17
 _FOOTER_SHARE = 1 / 16
-"""Of a buffer, for the merged footers. Arrow's parsed footer takes about 25 times their size."""
+"""The share of a buffer for the merged footers. Arrow's parsed footer takes about 25 times their size."""
 
 
 class MergeLimits(NamedTuple):
@@ -38,17 +38,17 @@ class MergeLimits(NamedTuple):
     """A larger file is not merged."""
     file_count: int
     buffer_byte_count: int
-    """For the files that are read together, and their merged footers."""
+    """The size of the buffer for the files that are read together, and for their merged footers."""
 
 
 class MergedFile(NamedTuple):
     file: MemoryFile
-    """It has the path of the first member, whose partition values all members share."""
+    """The merged file. It has the path of the first member, whose partition values all members share."""
     members: list[DataFile]
-    """With their checksums."""
+    """The files that were merged, with their checksums."""
     row_counts: list[int]
     byte_ranges: list[tuple[int, int]]
-    """Of each member in `file`."""
+    """The byte range of each member in `file`."""
 
     def get_member(self, index: int) -> DataFile:
         start, stop = self.byte_ranges[index]

@@ -21,9 +21,9 @@ from typing import NamedTuple, Protocol
 from detnewton.transfer.payloads import CHUNK_BYTES, Payload
 
 STALL_SECONDS = 1.0
-"""Without a byte. The time that a transfer has already taken is added, because giving it up would waste that."""
+"""The timeout without an arrived byte. A transfer's elapsed time is added, because giving it up would waste that."""
 _FIRST_BYTE_FACTOR = 3
-"""Of `STALL_SECONDS`. The first byte may need the handshakes of a new connection."""
+"""The multiple of `STALL_SECONDS` for the first byte, which may need the handshakes of a new connection."""
 _MAX_STALL_FACTOR = 10
 RATE_WINDOW_SECONDS = 3.0
 SLOW_FACTOR = 6
@@ -48,9 +48,9 @@ class Peer(Protocol):
 
     is_open: bool
     arrived_byte_count: int
-    """It includes incomplete chunks, so that a slow link shows progress."""
+    """The bytes received from the peer, including incomplete chunks, so that a slow link shows progress."""
     contact_count: int
-    """It rises whenever the sender's other messages arrive."""
+    """A counter that rises whenever the sender's other messages arrive."""
 
     def request_chunks(self, pull: "Pull") -> None:
         """Ask for the missing chunks, and pass each that arrives to `pull`."""
@@ -80,7 +80,7 @@ class Pull:
     """Added to its timeouts. It is not slow if it will end within `SLOW_FACTOR` times this."""
     state: PullState = PullState.WAITING
     has_credit: bool = False
-    """Its size is reserved in the budget and, unless it is complete, its chunks are requested."""
+    """The payload's size is reserved in the budget and, unless it is complete, its chunks are requested."""
     is_slow: bool = False
     start_time: float = math.inf
     """When it last got credit."""
@@ -117,11 +117,11 @@ class PayloadReceiver:
         self.reserved_byte_count = 0
         self._byte_limit = byte_limit
         self._queued_pulls: dict[Pull, None] = {}
-        """Those without credit, in their order of arrival."""
+        """The pulls without credit, in their order of arrival."""
         self._active_pulls: dict[Pull, None] = {}
-        """Those with credit that are incomplete."""
+        """The incomplete pulls with credit."""
         self._group_counts: Counter[BudgetGroup] = Counter()
-        """Of the pulls with credit."""
+        """The number of pulls with credit in each group."""
         self._completed_rates: dict[BudgetGroup, deque[_CompletedRate]] = defaultdict(
             lambda: deque(maxlen=_REMEMBERED_RATE_COUNT)
         )

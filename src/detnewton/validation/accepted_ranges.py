@@ -22,7 +22,7 @@ _MAX_DEVIATION_COUNT = 10.0
 """A range ends this far from the mean, so that a few harmless default values do not admit many."""
 _PADDING_DEVIATION_COUNT = 0.25
 _PERIOD_LENGTH = 168
-"""In publications. A column's range covers its current period and the previous one."""
+"""The publications in one period. A column's range covers its current period and the previous one."""
 _MAX_STATIONARY_DEVIATION_COUNT = 0.5
 _MIN_SHIFT_DEVIATION_COUNT = 4.0
 _MIN_CULPRIT_GAIN_SHARE = 0.25
@@ -32,7 +32,7 @@ class _Ranges(NamedTuple):
     """The fields of `Baseline.ranges`. They are NaN for a feature that the table lacks."""
 
     means: np.ndarray
-    """In the window of the model in service."""
+    """Each column's mean in the window of the model in service."""
     latest_lows: np.ndarray
     latest_highs: np.ndarray
     """The range in that window."""

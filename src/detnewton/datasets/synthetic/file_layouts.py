@@ -25,7 +25,7 @@ from detnewton.datasets.synthetic.spec import (
 from detnewton.model.arrow_arrays import convert_to_arrow
 
 _BLOCKS_PER_TYPED_ROW_GROUP = 2
-"""With 400 features, that is about Spark's 128 MB."""
+"""With 400 features, a row group of this many blocks has about Spark's 128 MB."""
 _SPARK_PAGE_ROW_COUNT = 20_000
 _WIDENING_FACTOR = 1 + 1e-8 / 3
 """A product with it uses all digits of a float64, and rounds back to the same float32."""

@@ -20,7 +20,7 @@ from detnewton.model.ids.cells import IdCells, PackedTexts, join_texts, pack_par
 
 _DIGITS = re.compile(r"([+-]?)([0-9]+)(\.0*|,00?)?")
 _EXPONENT_FORM = re.compile(r"[+-]?(?:[0-9]{1,40}(?:[.,][0-9]{1,40})?[eE]\+|[0-9][.,][0-9]{1,40}[eE])[0-9]{1,3}")
-"""As C or Java writes a float of at least 1. Without a sign or a fraction, 12e45 is a hexadecimal hash."""
+"""A float of at least 1, as C or Java writes it. Without a sign or a fraction, 12e45 is a hexadecimal hash."""
 _FLOAT64_INTEGER_LIMIT = 2**53
 _SHORT_FLOAT_LIMIT = 10**6
 """R writes 100000 as 1e+05. Below this limit, the 6 significant digits of C's `%g` do not round an integer."""

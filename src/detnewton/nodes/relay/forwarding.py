@@ -29,7 +29,7 @@ class RoundForwarder:
         self._uplink = uplink
         self._enqueue_work = enqueue_work
         self._closing_answers: dict[PartKey, WorkerAnswer] = {}
-        """Those whose sum is due, and is being formed."""
+        """The answers whose sum is due, and is being formed."""
         self._announced_keys: set[PartKey] = set()
         """The parts that a status on the present path has described."""
 

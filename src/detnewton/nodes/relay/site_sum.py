@@ -36,7 +36,7 @@ class WorkerAnswer(NamedTuple):
 
 
 class SiteSum:
-    """Its memory does not grow with the number of answers. Not thread-safe."""
+    """A running sum of answers, whose memory does not grow with their number. Not thread-safe."""
 
     def __init__(self, thread_count: int = 1) -> None:
         self.added_byte_count = 0
@@ -74,7 +74,7 @@ class AnswerGroup(NamedTuple):
 
     answers: list[WorkerAnswer]
     site_sum: SiteSum | None = None
-    """Of `answers`, which then lack their own sums. None if they have none, or are only one."""
+    """The sum of `answers`, which then lack their own sums. None if they have no sums, or there is only one."""
 
 
 def combine_answers(tag: RoundTag, group: AnswerGroup) -> Submission:

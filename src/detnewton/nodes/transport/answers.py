@@ -46,10 +46,10 @@ class DeliveryPolicy(Protocol):
 
 class _OfferState(enum.Enum):
     IDLE = enum.auto()
-    """It is not pulled: another path may be delivering it, or its consumer has finished with it."""
+    """The answer is not pulled: another path may be delivering it, or its consumer has finished with it."""
     PULLING = enum.auto()
     FAILED = enum.auto()
-    """Its pull has ended without the answer. It is pulled again when it is offered again."""
+    """The pull has ended without the answer, which is pulled again when it is offered again."""
     DELIVERED = enum.auto()
     """The hub's listener has it, and it still holds its budget."""
 

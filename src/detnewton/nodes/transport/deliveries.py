@@ -35,9 +35,9 @@ class _RoundDeliveries:
     """By part: when a second path may pull it at the earliest. Its first path may only be slow to report it."""
     announced_keys: set[PartKey] = field(default_factory=set)
     new_parts: list[AnnouncedPart] = field(default_factory=list)
-    """For the next status."""
+    """The announced parts that the next status will report."""
     had_parts_in_transit: bool = False
-    """At the last status."""
+    """Whether the last status reported any part in transit."""
 
 
 class DeliveryTracker:

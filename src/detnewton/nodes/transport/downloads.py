@@ -28,7 +28,7 @@ class Downloads:
         self._pulls: dict[str, ObservedPull] = {}
 
     def find_payload(self, payload_id: PayloadId) -> Payload | None:
-        """For a relay's workers, who get the chunks as they arrive."""
+        """Return the payload, even if it is incomplete: a relay's workers get its chunks as they arrive."""
         digest = payload_id.digest
         if digest in self.references:
             return Payload.from_blob(digest, self.references[digest])

@@ -25,11 +25,11 @@ class _Upload:
     parts: list[AnnouncedPart]
     is_atomic: bool
     open_parts: set[PartKey]
-    """Those without a reply."""
+    """The answer's parts that have no reply yet."""
     payload: Payload | None = None
     """None while it is being encoded."""
     channels: set[Channel] = field(default_factory=set)
-    """Those on which it has been offered."""
+    """The channels on which the answer has been offered."""
 
 
 class Outbox:

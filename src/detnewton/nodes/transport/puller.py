@@ -33,11 +33,11 @@ class ObservedPull(Pull):
     puller: "Puller"
     on_verified: Callable[[], None]
     on_failure: Callable[[], None]
-    """Its sender has withdrawn the payload, or the payload does not match its digest. The pull has been removed."""
+    """Called after the pull's removal, if the sender has withdrawn the payload or its digest does not match."""
     on_stall: Callable[[], None] = lambda: None
     """Called at each timeout, and at each check while the pull is slow."""
     push_generation: int | None = None
-    """As in `PayloadOffer`, until the first request."""
+    """The `push_generation` of the `PayloadOffer`, until the first request for chunks."""
 
 
 class Puller:
@@ -49,7 +49,7 @@ class Puller:
         """Called every `CHECK_SECONDS` while a pull is incomplete."""
         self._timer: asyncio.TimerHandle | None = None
         self._slow_pulls: weakref.WeakSet[Pull] = weakref.WeakSet()
-        """Those that have been logged as slow."""
+        """The pulls that have been logged as slow."""
         self._clock_seconds = 0.0
         self._clock_update_time = time.monotonic()
 

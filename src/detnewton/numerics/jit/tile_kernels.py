@@ -116,7 +116,7 @@ def _sum_cells(
 
 @compile_kernel()
 def _exceeds_extremes(cells: np.ndarray, statistics: np.ndarray) -> bool:
-    """It is several times faster than `_update_extremes`, and rarely true after the first tiles."""
+    """This check is several times faster than `_update_extremes`, and rarely true after the first tiles."""
     minimum, maximum = np.float32(statistics[Statistic.MINIMUM.value]), np.float32(statistics[Statistic.MAXIMUM.value])
     is_exceeded = False
     for i in range(len(cells)):

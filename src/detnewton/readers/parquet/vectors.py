@@ -15,7 +15,7 @@ from detnewton.readers.parquet.pages import FLAT_TYPES, SpanPages
 from detnewton.readers.parquet.workspace import allocate_workspace
 
 _READ_BYTES = 8 * 2**20
-"""Of a column chunk, which may have hundreds of megabytes."""
+"""The size of one read of a column chunk, which may have hundreds of megabytes."""
 _SPARK_SPARSE_TYPE = 0
 
 

@@ -16,7 +16,7 @@ _BURST_SECONDS = 0.02
 """An idle process may send `_BURST_COUNT` requests at once, or as many as its rate allows in this time."""
 _MIN_INCREASE = 0.1
 _MAX_INCREASE = 6.0
-"""Of the rate, for one answer. The increase is at its maximum until a request has been throttled."""
+"""The largest increase of the rate for one answer. It applies until a request has been throttled."""
 _ANSWER_COUNT_SCALE = 4
 """The increase grows with the square of the number of consecutive answers, in this unit."""
 _DECREASE_FACTOR = 0.5
@@ -38,9 +38,9 @@ class RequestRate:
         self._next_token_count = 1.0
         """What the next request costs. It is random with a mean of 1, so that processes do not send in step."""
         self._measured_rate = 0.0
-        """Of the answers, as an exponential moving average."""
+        """The answers per second, as an exponential moving average."""
         self._consecutive_answer_count: int | None = None
-        """Since the last throttled request, or None if there was none."""
+        """The number of answers since the last throttled request, or None if no request was throttled."""
 
     def take_token(self, now: float) -> float:
         """Return 0 if a request may be sent now, or else the seconds after which to call again."""

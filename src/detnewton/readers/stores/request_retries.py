@@ -13,19 +13,19 @@ from detnewton.readers.stores.request_rates import RequestRate
 Result = TypeVar("Result")
 
 FIRST_TIMEOUT_SECONDS = 5.0
-"""For a connection, and for a response that makes no progress. It doubles after each attempt that times out."""
+"""The timeout for a connection, or a response without progress. It doubles after each attempt that times out."""
 RETRY_SECONDS = 16.0
 THROTTLED_RETRY_SECONDS = 60.0
 """A store that throttles is working, and any other process would get the same response."""
 MAX_RETRY_SECONDS = 300.0
-"""Until then, each answer to another request restarts the deadline of one that was throttled or has timed out."""
+"""Up to this limit, each answer to another request restarts the deadline of a throttled or timed-out request."""
 _MAX_TIMEOUT_FACTOR = 8
 _SLOW_STORE_SECONDS = 300.0
 """For this time after an answer that needed a longer timeout, requests start with that timeout."""
 _FIRST_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 2.0
 _MAX_WAIT_SECONDS = 0.05
-"""For a token, after which the rate may have changed."""
+"""The longest single wait for a token, after which the rate may have changed."""
 _MIN_THROTTLING_COUNT = 2
 """S3 also throttles single requests of a client that is within its limits."""
 _senders: list["RequestSender"] = []

@@ -114,7 +114,7 @@ class BucketClient:
         )
 
     def _create_lister(self) -> BucketLister:
-        """It has the endpoint and the certificates of obstore's client."""
+        """Create a lister with the endpoint and the certificates of obstore's client."""
         url = _get_endpoint(self._bucket, self._settings).rstrip("/")
         if not _is_enabled("AWS_VIRTUAL_HOSTED_STYLE_REQUEST"):
             url += f"/{self._bucket}"

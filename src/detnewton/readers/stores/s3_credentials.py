@@ -13,7 +13,7 @@ from botocore.exceptions import BotoCoreError, ClientError
 _RENEWAL_MARGIN_SECONDS = 15 * 60
 """Before a stated expiry, as in the AWS SDKs."""
 _REREAD_SECONDS = 5 * 60
-"""For credentials without an expiry, so that a rotated file takes effect."""
+"""The interval at which credentials without an expiry are read again, so that a rotated file takes effect."""
 _MIN_LOOKUP_INTERVAL_SECONDS = 30
 """While the current credentials may still be valid."""
 

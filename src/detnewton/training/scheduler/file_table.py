@@ -56,7 +56,7 @@ class FileTable:
                 worker_shard_indices += [shard_index] * len(listing.files)
         columns = catalog.file_columns
         self.paths = columns.paths + [file.path for file in self._worker_files]
-        """This and the three arrays below are by file."""
+        """`paths` and the three arrays below have one item for each file."""
         self.shard_indices = np.array(columns.shard_indices + worker_shard_indices, np.intp)
         self.sources = self.shard_sources[self.shard_indices]
         self.byte_counts = np.array(columns.byte_counts + [file.byte_count for file in self._worker_files], np.int64)

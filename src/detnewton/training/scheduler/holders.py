@@ -39,7 +39,7 @@ class _JoinedInventory:
 
     inventory: FileInventory
     indices: np.ndarray
-    """Of the sealed files whose paths it has."""
+    """The indices of the sealed files whose paths the worker has."""
     byte_counts: np.ndarray
     is_sealed_version: np.ndarray
     """`byte_counts` and `is_sealed_version` are in the order of `indices`."""
@@ -49,7 +49,7 @@ class _JoinedInventory:
 
 
 class Holders:
-    """For one snapshot during one retrain. The cost of a worker's change is that of its own files."""
+    """The workers that can read each file of one snapshot. A worker's change costs only as much as its own files."""
 
     def __init__(
         self, files: FileTable, listings: ShardListings, root_hashes: dict[FileEntry, RootHash], is_newest: bool
@@ -83,7 +83,7 @@ class Holders:
 
     @property
     def table_key(self) -> str:
-        """It identifies `list_entries`."""
+        """A key that identifies the result of `list_entries`."""
         resized = sorted(self._resized_indices)
         return self.files.key + (compute_digest(encode_value(resized))[:16] if resized else "")
 
@@ -95,7 +95,7 @@ class Holders:
         return entries
 
     def set_inventory(self, worker: Worker, inventory: FileInventory) -> None:
-        """It replaces the worker's holding at once. Any effect on other workers waits for `update_holdings`."""
+        """Replace the worker's holding at once. Any effect on other workers waits for `update_holdings`."""
         old = self._disks.get(worker)
         if inventory.reads_root:
             self._disks.pop(worker, None)

@@ -21,7 +21,7 @@ class Holding:
     indices: np.ndarray | None = None
     """The files that it may load. None if it reads the storage that the leader has listed."""
     is_source: bool = True
-    """Its reads are checked by the files' versions. Otherwise they are copies, which content hashes check."""
+    """The worker's reads are checked by the files' versions. If false, they are copies, which content hashes check."""
     file_count: int = 0
     is_marked: bool = False
     """`file_count` and `is_marked` are those of its inventory."""
@@ -32,11 +32,11 @@ class Holding:
     rejections: dict[int, str] = field(default_factory=dict)
     """The cause for each file that differs or cannot be read."""
     stalled_indices: list[int] = field(default_factory=list)
-    """Those of `rejections` that last only until a stalled read returns."""
+    """The file indices of `rejections` that last only until a stalled read returns."""
     unlisted_shards: set[str] = field(default_factory=set)
     """The shards without a source of which it has files."""
     needs_reseal: bool = False
-    """It is a designated worker, and has the marker and a file or a version that the seal lacks."""
+    """The worker is a designated one, and has the marker and a file or a version that the seal lacks."""
 
     @property
     def has_unusable_files(self) -> bool:

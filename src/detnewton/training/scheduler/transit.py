@@ -17,7 +17,7 @@ _PartKey = tuple[str, int]
 class ComputedPart(NamedTuple):
     worker: Worker
     indices: np.ndarray
-    """Of its splits."""
+    """The indices of the part's splits."""
     is_speculative: bool
 
 
@@ -28,7 +28,7 @@ class PartsInTransit:
         self.announced_parts: dict[_PartKey, ComputedPart] = {}
         """By worker and part number, also while a part's transfer has stalled."""
         self.moving_parts: dict[_PartKey, ComputedPart] = {}
-        """Those of `announced_parts` that are in transit."""
+        """The items of `announced_parts` that are in transit."""
 
     def set_moving_parts(self, keys: Iterable[_PartKey]) -> np.ndarray:
         """Replace `moving_parts`. Return the splits whose `is_in_transit` has changed."""

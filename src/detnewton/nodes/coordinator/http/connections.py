@@ -16,7 +16,7 @@ from aiohttp import web
 logger = logging.getLogger(__name__)
 
 _CONNECTION_SHARE = 3 / 4
-"""Of the limit on descriptors: the share for accepted connections."""
+"""The share of the limit on file descriptors that accepted connections may use."""
 _MIN_READER_SHARE = 1 / 16
 """The share that readers keep however many other connections exist. Each of those starts as a reader's."""
 _BATCH_SHARE = 1 / 128

@@ -14,7 +14,7 @@ from detnewton.formats.snapshot_manifest import SnapshotManifest
 from detnewton.training.retrain.messages import ListingReport, ListingRequest, WorkerIdentity
 
 _FIRST_TIMEOUT_SECONDS = 2.5
-"""For a worker that is not a source yet. If it is only slow, its inventory causes a reseal, which awaits it."""
+"""The timeout for a worker that is not a source yet. A slow worker's inventory causes a reseal, which awaits it."""
 _POLL_SECONDS = 0.1
 _REPETITION_SECONDS = 1.0
 """A request is lost if its worker changes its path."""

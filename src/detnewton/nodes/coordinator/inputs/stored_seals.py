@@ -22,14 +22,14 @@ from detnewton.storage.log.version_log import VersionLog
 T = TypeVar("T")
 
 SEAL_FORMAT_VERSION = 1
-"""Of a `StoredSeal` and of its manifests. A seal of another version is ignored, and its window is listed again."""
+"""The format of a `StoredSeal` and its manifests. A seal of another version is ignored, and its window listed again."""
 
 
 class ManifestBlobs(msgspec.Struct, frozen=True, array_like=True):
     """The digests of the blobs of a `SnapshotManifest`."""
 
     columns_digest: str
-    """Of the manifest without its `block_lists`."""
+    """The digest of the encoded manifest without its `block_lists`."""
     block_lists_digest: str
 
 
@@ -38,7 +38,7 @@ class StoredSeal(msgspec.Struct, frozen=True, kw_only=True):
 
     format_version: int
     config_digest: str
-    """Of the `SnapshotSettings` under which it was listed. Others may give other shards or bounds."""
+    """The digest of the listing's `SnapshotSettings`. Other settings may give other shards or bounds."""
     snapshots: list[ManifestBlobs]
     reusable_snapshots: dict[str, ManifestBlobs]
     marker: str
@@ -49,7 +49,7 @@ class StoredSeal(msgspec.Struct, frozen=True, kw_only=True):
 
 class EncodedSeal(NamedTuple):
     digest: str
-    """Of the `StoredSeal`."""
+    """The digest of the encoded `StoredSeal`."""
     blobs: dict[str, bytes]
     """By digest."""
 
@@ -62,7 +62,7 @@ class SealCodec:
         self._encoded: WeakKeyDictionary[SnapshotManifest, tuple[ManifestBlobs, dict[str, bytes]]] = WeakKeyDictionary()
 
     def encode_seal(self, listing: WindowListing) -> EncodedSeal:
-        """This blocks."""
+        """Encode the manifests of `listing`. The call blocks, so run it outside the event loop."""
         blobs: dict[str, bytes] = {}
 
         def add_manifest(manifest: SnapshotManifest) -> ManifestBlobs:
