@@ -56,7 +56,6 @@
 
 ## Snapshots and files
 
-- [Catalogs, and the check before publication](catalogs.md)
 - [Verifying the copies of a file](copies.md)
 - [Click rates as labels](click-rates.md)
 - [Struct fields, added columns and suffixless parts](ordinary-exports.md)
@@ -73,8 +72,7 @@
 - [A pattern gives each snapshot name one logical time](snapshot-patterns.md)
 - [Sealing a snapshot once](sealed-manifest.md)
 - [Stating the time of a recurring name](stated-times.md)
-- [One authority for each shard's files](shard-registrations.md)
-- [Sealed shards and arrays of holders](holders.md), which replace those registrations
+- [Sealed shards and arrays of holders](holders.md)
 - [Metadata that lists a directory's current files](table-metadata.md)
 - [Reading Delta Lake and Iceberg tables](table-logs.md)
 - [S3 settings come from the AWS SDK's configuration](s3-settings.md)
@@ -135,7 +133,6 @@
 - [The audit: telling a missing file from a lagging replica](audit.md)
 - [Keeping release 0.1.0's records auditable](frozen-version-1.md)
 - [Format version 3](format-version-3.md)
-- [Replicas with different releases](mixed-releases.md)
 - [The control state is stored under the archive's head](documents-under-the-head.md)
 - [Cluster identity and proven backups](cluster-identity.md)
 - [Only a command creates a history](explicit-bootstrap.md)
@@ -188,3 +185,6 @@
 - [Verifying convergence without a pooled round](verified-convergence.md)
 - [Recomputing only the rows whose curvature changed](incremental-hessian.md)
 - [The retrain queue and its storage](retrain-queue.md)
+- [Catalogs, and the check before publication](catalogs.md)
+- [One authority for each shard's files](shard-registrations.md)
+- [Replicas with different releases](mixed-releases.md)
