@@ -25,6 +25,7 @@ The constants come from a random search over eleven scenarios. Two weaknesses re
 
 The rate alone was not enough. Real workers, a mock store with a limit of 4 requests a second for each worker, and files of 4 kB.
 The time is that of the downloads, over one request for each file at the limit. Changes are cumulative, and other jobs kept the load average near 110.
+[`experiments/shared_rate_limit.py`](../../experiments/shared_rate_limit.py) is a later port of the script that measured them, with a mock of its own. Its arguments for the last column are `100 400 12000`.
 
 | Change | 12 workers, 960 files | 100 workers, 12,000 files |
 |---|---|---|
