@@ -76,3 +76,4 @@
 - [A new leader's lagging mirror undid a correction](lagging-mirror-undoes-correction.md)
 - [A failover lost the follow-up for a designated worker's correction](failover-misses-shard-correction.md)
 - [A follow-up dropped an older snapshot that was being rewritten](follow-up-drops-rewritten-snapshot.md)
+- [A cancelled request ended the watch for an earlier snapshot's correction](queued-retrain-ends-correction-watch.md)

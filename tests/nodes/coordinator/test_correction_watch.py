@@ -12,6 +12,7 @@ import pytest
 
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.deployment import load_config
+from detnewton.control.commands import CancelRetrain
 from detnewton.nodes.coordinator.inputs.shard_listings import ShardLister
 from detnewton.nodes.coordinator.leadership import leader as leader_module
 from detnewton.nodes.coordinator.retrains import correction_watch
@@ -157,3 +158,30 @@ async def test_follow_up_waits_for_an_older_snapshot_that_is_being_rewritten(
         key = retrain.id, retrain.attempt.number
         files = await correction_watch._wait_for_correction(cluster.leader.term, key, term_start_time=0.0)
     assert list(files.window_keys) == ["hour-1"] and files.window_keys != retrain.attempt.files.window_keys
+
+
+async def test_watch_resumes_after_a_later_retrain_is_cancelled(tmp_path, monkeypatch):
+    async def record_return(*arguments, **options):
+        has_started.set()
+        files = await wait_for_correction(*arguments, **options)
+        has_returned.set()
+        return files
+
+    root, wait_for_correction = tmp_path / "data", correction_watch._wait_for_correction
+    has_started, has_returned = asyncio.Event(), asyncio.Event()
+    write_snapshot(root, 1000, "hour-1")
+    write_snapshot(root, 1000, "hour-2")
+    monkeypatch.setattr(correction_watch, "_wait_for_correction", record_return)
+    async with run_unwatched_leader(tmp_path / "deployment", monkeypatch, "--data", root) as cluster:
+        with run_node(*cluster.worker_command, "--name=pool-default"):
+            retrain = await cluster.publish_snapshot()
+        (root / "hour-1/_SUCCESS").unlink()
+        await cluster.start_next_term()
+        await has_started.wait()
+        term = cluster.leader.term
+        later_id = await submit_snapshot(term, None, "hour-2", gate=False)
+        await has_returned.wait()
+        write_snapshot(root, 1500, "hour-1")
+        await term.execute_command(CancelRetrain(term.state.retrains[later_id]))
+        await wait_until_async(lambda: term.state.retrains[retrain.id].attempt.number > retrain.attempt.number)
+        assert term.state.retrains[retrain.id].attempt.files.snapshot_key != retrain.attempt.files.snapshot_key

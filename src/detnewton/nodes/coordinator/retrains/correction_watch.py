@@ -38,7 +38,8 @@ async def watch_corrections(term: LeaderTerm) -> None:
             await term.execute_plan(Observations(corrections={key: files}))
         if await _wait_for_new_shard_files(term, key):
             await term.execute_plan(Observations(resealed_keys={key}))
-        checked_keys.add(key)
+        if key in _index_retrains(term):  # Otherwise a pause or a queued retrain may have interrupted the check.
+            checked_keys.add(key)
 
     await term.run_for_each(list_unchecked_keys, check_attempt)
 
