@@ -50,6 +50,12 @@ FACTORS = {
 CHEAP_LEVELS = {"memory_limit": None, "start": "no_model", "runner": "train"}
 """A case has these levels unless another one covers more pairs, because they take the least time."""
 
+HOUR_CHANGES = ("expansion", "contraction")
+"""How the newest hour differs from the earlier ones: it gains or loses the nulls, a category and fractional values.
+
+They are no factor, because they matter only to a case that loads with the encoding of an earlier model.
+"""
+
 ID_SOURCES = [{"ids": ("scalar", "list")}, {"cross": ON}, {"bucket": ON}, {"sparse_vector": ON}]
 NO_IDS = {"ids": ("none",), "cross": OFF, "bucket": OFF, "sparse_vector": OFF}
 NUMERIC_KINDS = ("columns", "struct", "list", "spark_vector")
@@ -130,6 +136,10 @@ def list_refusal_causes(case):
 
 def has_id_fields(case):
     return not matches_condition(case, NO_IDS)
+
+
+def may_reuse_encoding(case):
+    return case["start"] != "no_model" and (case["missing"] or case["categorical"]) and not case["bucket"]
 
 
 def list_forbidden_conditions(permitted_cause=None):

@@ -137,6 +137,35 @@ def divide_file(file, part_count=24):
     ]
 
 
+def apply_hour_change(case, files, change):
+    """Return `files` after one of `HOUR_CHANGES`, which narrows the rows of either the newest hour or all others."""
+    return [
+        file._replace(rows=narrow_rows(case, file.rows))
+        if (file.hour == NEWEST_HOUR) == (change == "contraction")
+        else file
+        for file in files
+    ]
+
+
+def narrow_rows(case, rows):
+    """Return rows without nulls, absent columns and the last city, whose dense columns are a flag and an integer."""
+    generator = np.random.default_rng(len(rows))
+    replacements = pd.DataFrame(
+        {
+            "price": generator.integers(46, 55, len(rows)).astype(float),
+            "city": generator.choice(CITIES[:-1], len(rows)),
+            "ad": pd.array(generator.integers(4, size=len(rows)) * 1001 - 5, "Int64"),
+        }
+    )
+    rows = rows.assign(**{name: rows.get(name, values).fillna(values) for name, values in replacements.items()})
+    rows["city"] = rows["city"].replace(CITIES[-1], CITIES[0])
+    if case["dense"] in DENSE_NAMES:
+        first_name, second_name = DENSE_NAMES[case["dense"]]
+        rows[first_name] = (rows[first_name] > 0).astype(float)
+        rows[second_name] = rows[second_name].round()
+    return rows
+
+
 def build_spark_vectors(length, indices, values):
     """Return sparse vectors from the matrices `indices` and `values`, which have one row for each vector."""
     row_count, element_count = values.shape

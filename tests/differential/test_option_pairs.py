@@ -9,13 +9,22 @@ import pytest
 from tests.differential.covering_array import list_all_pairs, list_case_pairs, matches_condition
 from tests.differential.option_cases import (
     FACTORS,
+    HOUR_CHANGES,
     INEXPRESSIBLE_CONDITIONS,
     REFUSALS,
     generate_option_cases,
     has_id_fields,
     list_refusal_causes,
+    may_reuse_encoding,
 )
-from tests.differential.option_inputs import build_table, divide_file, generate_files, get_snapshot_name, write_input
+from tests.differential.option_inputs import (
+    apply_hour_change,
+    build_table,
+    divide_file,
+    generate_files,
+    get_snapshot_name,
+    write_input,
+)
 from tests.differential.option_oracle import CaseObjective, list_window_hours, select_training_rows
 from tests.differential.option_runs import CommandError, train_case
 
@@ -78,6 +87,18 @@ def test_training_gives_the_independent_optimum(case, seed, tmp_path):
 def test_training_on_many_small_files_gives_the_independent_optimum(case, seed, tmp_path):
     """They are packed into splits, and each split's files are read as one."""
     check_training(case, seed, [item for file in generate_files(case, seed) for item in divide_file(file)], tmp_path)
+
+
+@pytest.mark.parametrize("change", HOUR_CHANGES)
+@pytest.mark.parametrize(
+    ("case", "seed"), [item for item in list_parameters(is_refused=False) if may_reuse_encoding(item.values[0])]
+)
+def test_training_after_a_changed_hour_gives_the_independent_optimum(case, seed, change, tmp_path):
+    """The previous model's encoding and cell types do not fit the newest hour."""
+    if case["runner"] != "train" or case["window"] > 1:
+        # The gate would reject the change or skip the older hours, and only a cluster can disable it.
+        case = case | {"gate": False, "runner": "shards" if case["runner"] == "shards" else "pool"}
+    check_training(case, seed, apply_hour_change(case, generate_files(case, seed), change), tmp_path)
 
 
 def check_training(case, seed, files, tmp_path):
