@@ -15,7 +15,14 @@ from detnewton.config.security import SecurityConfig
 from detnewton.config.worker import DEFAULT_SITE
 from detnewton.errors import InputError
 from detnewton.security.tls import TlsFiles
-from detnewton.security.tokens import PoolClaims, Role, TokenVerifier, validate_label
+from detnewton.security.tokens import (
+    PoolClaims,
+    Role,
+    TokenVerifier,
+    WorkerClaims,
+    decode_unverified_claims,
+    validate_label,
+)
 from detnewton.training.retrain.messages import WorkerIdentity
 
 FORMAT_VERSION = 1
@@ -204,10 +211,19 @@ def load_worker_credentials(
         if worker_name is not None:
             raise InputError(f"credential {name!r} is for a shard; only a pool's worker takes a worker name")
         entry = _select_shard_token(name, secrets.tokens, shard)
-        identity, token = WorkerIdentity(entry.worker, site or DEFAULT_SITE, entry.shard), entry.token
+        identity = WorkerIdentity(entry.worker, site or DEFAULT_SITE, entry.shard, _has_designation(entry.token))
+        token = entry.token
         validate_label("site", identity.site)
     ca_certificate_path = layout.ca_certificate_path if config.tls else None
     return WorkerCredentials(identity=identity, token=token, ca_certificate_path=ca_certificate_path)
+
+
+def _has_designation(token: str) -> bool:
+    try:
+        claims = decode_unverified_claims(token)
+    except ValueError:
+        return False  # The replicas refuse a malformed token, and the worker then reports their answer.
+    return isinstance(claims, WorkerClaims) and claims.has_designation
 
 
 def _select_shard_token(name: str, tokens: list[WorkerToken], shard: str | None) -> WorkerToken:

@@ -72,6 +72,11 @@ def sign_claims(claims: Claims, signing_key: Ed25519PrivateKey) -> str:
     return ".".join(base64.urlsafe_b64encode(part).decode() for part in (payload, signing_key.sign(payload)))
 
 
+def decode_unverified_claims(token: str) -> Claims:
+    """Return the claims of the caller's own token. Raise `ValueError` if it is malformed."""
+    return _CLAIMS_DECODER.decode(base64.urlsafe_b64decode(token.partition(".")[0]))
+
+
 class TokenVerifier:
     def __init__(self, public_keys: Sequence[bytes], revoked_names: Set[str]) -> None:
         self._public_keys = [Ed25519PublicKey.from_public_bytes(key) for key in public_keys]
