@@ -136,7 +136,8 @@ class ProgressReporter:
                     coverage = f"{assessment.share:.1%}, below {minimum:.0%}" if is_coverage_known else "unknown"
                     reasons = [f"coverage is {coverage}: {reasons[0]}"]
                 reasons += _explain_delay(supervisor, assessment.statuses)
-                is_unlisted = table.is_placeholder | table.build_mask(table.find_shard_errors())
+                is_unlisted = supervisor.scheduler.readers.find_unlisted_splits()
+                is_unlisted |= table.build_mask(table.find_shard_errors())
                 is_lost = is_unlisted & (assessment.statuses == SplitStatus.UNAVAILABLE)
                 lacks_files = bool(supervisor.get_coverage().compute_snapshot_shares(is_lost)[0] < minimum)
         failures = supervisor.scheduler.readers.failures.values() if supervisor else ()
