@@ -202,8 +202,8 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
         if self.has_etag or self.metadata:  # A table never rewrites a file.
             return
         current = self.observer.run_call(partial(self.store.find_file, self.path))
-        if current is None and self.is_local and os.path.islink(self.path.encode()):
-            raise DataUnavailableError("it is a symbolic link whose target does not exist")
+        if current is None and self.is_local:
+            _reject_dangling_link(self.path)
         # An object store may list milliseconds, but it states whole seconds for one object.
         resolution_ns = 1 if self.is_local else 10**9
         if (
@@ -241,7 +241,12 @@ class LocalInput(PositionedInput):
     def __init__(self, file: DataFile, flags: int = 0) -> None:
         super().__init__(file.size)
         self._file, self._descriptor = file, -1
-        self._descriptor = file.observer.run_call(partial(os.open, file.path.encode(), os.O_RDONLY | flags), os.close)
+        open_file = partial(os.open, file.path.encode(), os.O_RDONLY | flags)
+        try:
+            self._descriptor = file.observer.run_call(open_file, os.close)
+        except FileNotFoundError:
+            _reject_dangling_link(file.path)
+            raise
 
     def close(self) -> None:
         descriptor, self._descriptor = self._descriptor, -1
@@ -289,6 +294,11 @@ class LocalInput(PositionedInput):
                 break
             total_count += read_count
         return content[:total_count]
+
+
+def _reject_dangling_link(missing_path: str) -> None:
+    if os.path.islink(missing_path.encode()):
+        raise DataUnavailableError("it is a symbolic link whose target does not exist")
 
 
 def build_tree(root: str, entries: Iterable[tuple[str, DataFile | None]]) -> dict[str, Directory]:
