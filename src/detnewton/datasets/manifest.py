@@ -9,7 +9,6 @@ from typing import NamedTuple
 
 import msgspec
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from detnewton.datasets.fingerprint import (
     FULL_PARQUET_HASH_BYTES,
@@ -254,6 +253,8 @@ def _validate_batch(entries: list[StoredManifestEntry], block_lists: dict[str, s
 
 def _list_mismatches(texts: list[str], pattern: str) -> list[str]:
     """Return those of `texts` that are no whole match of `pattern`. Arrow matches them without the GIL."""
+    import pyarrow.compute as pc  # A replica that reads no manifest does not need this large module.
+
     array = pa.array(texts, pa.large_string())
     mismatches: list[str] = array.filter(pc.invert(pc.match_substring_regex(array, f"^(?:{pattern})$"))).to_pylist()
     return mismatches
