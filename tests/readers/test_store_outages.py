@@ -1,7 +1,6 @@
 """Object stores that refuse requests or corrupt a response."""
 
 import io
-import json
 import time
 from pathlib import Path
 
@@ -10,10 +9,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from detnewton.cluster import stalls
-from detnewton.datasets.fingerprint import compute_fingerprint
-from detnewton.datasets.snapshots import find_files
+from detnewton.datasets.manifest import build_manifest, write_manifest
 from detnewton.datasets.table_logs.roots import detect_table_format
 from detnewton.errors import DetnewtonError
+from detnewton.formats.settings import DataSettings
 from detnewton.nodes.coordinator.inputs.series import is_persistent_error
 from detnewton.readers.errors import DataUnavailableError
 from testing import object_store
@@ -74,32 +73,27 @@ def test_train_ends_if_every_download_is_denied(bucket, tmp_path, monkeypatch):
         train_model(bucket.uri)
 
 
-def test_corrupt_response_for_a_later_file_of_a_shard_with_one_fingerprint_is_read_again(bucket, monkeypatch):
+def test_corrupt_response_for_a_later_file_of_a_shard_with_a_manifest_is_read_again(bucket, monkeypatch):
     parts, contents = [create_rows(0, seed, 200_000).drop_columns("hour") for seed in range(4)], {}
     for index, rows in enumerate(parts):
         pq.write_table(rows, sink := io.BytesIO(), compression="none", use_dictionary=False)
         contents[f"shard/{index}.parquet"] = sink.getvalue()
     bucket.put_objects(contents)
-    entry = {
-        "shard": "shard",
-        "row_count": 800_000,
-        "weight_sum": 8e5,
-        "fingerprint": compute_fingerprint(find_files(bucket.uri)),
-    }
-    bucket.put_objects({"_manifest.json": json.dumps({"format_version": 1, "shards": [entry]}).encode()})
+    write_manifest(bucket.uri, DataSettings(), build_manifest(bucket.uri, DataSettings(), hashes_files=True))
     content = bytearray(contents["shard/3.parquet"])
     content[1000:9000], corrupt_ranges = b"\x40" * 8000, []
 
     def corrupt_first_column(handler):
-        """Only a load starts its request after the magic number."""
-        byte_range = handler.headers.get("Range", "")
-        if corrupt_ranges or not (handler.path.endswith("3.parquet") and byte_range.startswith("bytes=4-")):
+        """Only a load requests the start of a file this large."""
+        first, _, last = handler.headers.get("Range", "").removeprefix("bytes=").partition("-")
+        if corrupt_ranges or not (handler.path.endswith("3.parquet") and first in ("0", "4")):
             handler.forward_request()
             return
-        corrupt_ranges.append(last := int(byte_range.rpartition("-")[2]))
-        handler._send_headers(206, [("Content-Length", last - 3), ("Content-Range", f"bytes 4-{last}/{len(content)}")])
-        handler.wfile.write(content[4 : last + 1])
+        corrupt_ranges.append(body := content[int(first) : int(last) + 1])
+        content_range = f"bytes {first}-{last}/{len(content)}"
+        handler._send_headers(206, [("Content-Length", len(body)), ("Content-Range", content_range)])
+        handler.wfile.write(body)
 
     monkeypatch.setattr(object_store._Handler, "do_GET", corrupt_first_column)
     assert_optimum(train_model(bucket.uri), pa.concat_tables(parts))
-    assert corrupt_ranges
+    assert b"\x40" * 8000 in corrupt_ranges[0]

@@ -14,3 +14,6 @@ Found by a model that was reading the code, and reproduced in a test with an in-
 **Cost.** The selected columns of those files are transferred twice. Not measured. Rebuilding the manifest ends that.
 
 **Open.** Damage that every response repeats, outside the samples, has the fingerprint of the intact file, so nothing can reveal it.
+
+**Since 0.6.** Sampled and shard fingerprints verify nothing ([holders](../../decisions/holders.md)), so the second request is gone, and such a manifest protects a read no more than
+none does. The upgrade rebuilds it. The second test is now `test_corrupt_response_for_a_later_file_of_a_shard_with_a_manifest_is_read_again`, with a manifest of format 4.

@@ -379,7 +379,7 @@ async def test_pool_worker_with_its_own_disk_reads_a_preloaded_file_once(start_w
     await wait_until_async(lambda: any(reads.counts.values()))
     inventory = await leader.assign_window("hour-0")
     fingerprint = hash_file(find_files(str(tmp_path))[0]).fingerprint
-    splits = [Split(replace(file, fingerprint=fingerprint)) for file in inventory.file_inventories[0].files]
+    splits = [Split(replace(file, fingerprint=fingerprint)) for file in unpack_files(inventory.file_inventories[0])]
     leader.allocate_splits(dict(enumerate(splits)), fingerprint_digest=combine_fingerprints([fingerprint]))
     await leader.run_round(paths)
     assert set(reads.counts.values()) == {1}
