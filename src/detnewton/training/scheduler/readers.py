@@ -208,7 +208,8 @@ class Readers:
         """Return those of `find_unheld_splits` whose files only a manifest names: no listing of a source has them."""
         is_listed = np.array([bool(shard.is_listed or shard.lister) for shard in self.table.shards], bool)
         is_unlisted: np.ndarray = self.find_unheld_splits() & ~is_listed[self.table.shard_indices]
-        return is_unlisted | self.table.is_placeholder
+        is_unlisted |= self.table.is_placeholder
+        return is_unlisted
 
     def is_reader(self, worker: Worker, index: int) -> bool:
         return any(worker in volume.workers for volume in self.get_volumes(index))
