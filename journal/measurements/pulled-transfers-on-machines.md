@@ -60,3 +60,24 @@ The cold hour took 29.2 s, and three warm ones 12.3, 11.9 and 11.5 s. **Their ga
 
 It found what no test on one machine had: with regional rows, every warm hour failed to confirm the [reused encoding](../decisions/encoding-reuse.md), and profiled for 3.5 s only to keep it.
 That is fixed. In the warm hour of 11.9 s, loading and the profile ended at 6.4, 6.5 and 6.7 s, and each of two rounds with a Hessian took 1.7 to 2 s.
+
+The same deployment at `a9b797e1` ran on slower machines, whose median memory bandwidth was 13.6 GB/s, against 32. So the two runs do not measure the fix.
+
+| Hour | Seconds | Rounds | Gap |
+|---|---|---|---|
+| Cold | 105.7 | 13 | 4.5e-14 |
+| Warm | 15.0, 11.6, 12.7 | 4 | at most 9.3e-11 |
+
+No warm hour had a profile, and each read every byte once. In the cold hour one worker, with 1.5 times the mean load, filled its memory, so the retrain used a pilot and summaries.
+**Why that took 105.7 s is unexplained.**
+
+The warm hour of 11.6 s had its splits allocated at 0.8 s, and ended 1.0 s after the last answer. Workers computed for 54% of it, and were idle for 40%.
+
+| Round | The first, median and last answer, s |
+|---|---|
+| 1 | 3.08, 3.87, 4.17 |
+| 2 | 6.34, 6.88, 6.96 |
+| 3 | 7.72, 7.90, 7.93 |
+| 4 | 10.24, 10.55, 10.60 |
+
+Rounds 2 and 4 had a Hessian, and took about 2.5 s each. Together they now take longer than the load.
