@@ -69,7 +69,7 @@ The same deployment at `a9b797e1` ran on slower machines, whose median memory ba
 | Warm | 15.0, 11.6, 12.7 | 4 | at most 9.3e-11 |
 
 No warm hour had a profile, and each read every byte once. In the cold hour one worker, with 1.5 times the mean load, filled its memory, so the retrain used a pilot and summaries.
-**Why that took 105.7 s is unexplained.**
+The profile ended at 7 s and round 1 at 49 s. Eleven pooled rounds and one gradient round took the other 56 s. **Why round 1 took 42 s was not examined.**
 
 The warm hour of 11.6 s had its splits allocated at 0.8 s, and ended 1.0 s after the last answer. Workers computed for 54% of it, and were idle for 40%.
 
