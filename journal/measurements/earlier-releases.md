@@ -302,3 +302,35 @@ its readers took up to 35 s to reconnect ([details](../decisions/many-readers.md
 | 64M rows, SIGKILL to one of 10 workers late in the load | 1.3x the time | 1.14x, 1.18x, 1.15x |
 | The same, SIGTERM to five with 10 s of notice | 1.5x | **3.4x, 2.0x, 3.8x** |
 | A 24-hour window of 58M rows on 4 workers: hours read before a publication | 1.3 | 1.16, 1.20, 1.18; then 23 between retrains |
+
+## Float32 files on one machine in release 0.5.0
+
+The targets against glum were 6x at 2M x 400 and 3x at 2M x 100. Both were missed, with 3.5x to 4.5x and 2.2x.
+
+```sh
+taskset -c 0-15 python -m benchmarks.peers --peer-python PEER_PYTHON --peers glum:float32:1e-5 --file-layout plain --files 16 --seed 7 --features 400   # and 100
+```
+
+All read the same 16 Parquet files and start cold, with `l2 = 1e-6`. detnewton's time is the whole command, and glum's is load + fit. glum was the fastest of
+[four tuned libraries](peer-comparison.md). Each pair alternated on the idle machine, and times are seconds in the order of the runs.
+At `c8bfe387`, other guests of its host took processor time during the second and third runs. Only the runs against glum had their gaps checked.
+
+| Data and commit | Compared with | detnewton | The other |
+|---|---|---|---|
+| 2M x 400, `c8bfe387` | glum, float32 | 2.71, 3.59, 4.18 | 10.0, 13.4, 14.8 |
+| 2M x 400, `258c7ca9` | glum | 2.78, 2.78, 2.98 | 13.8, 12.6, 11.9 |
+| 2M x 100, `258c7ca9` | glum | 1.42, 1.45, 1.46 | 2.94, 3.13, 3.22 |
+| 2M x 400, `258c7ca9` | The [baseline](baseline.md), `0f47ec4` | 3.36, 2.87, 2.89, 2.95 | 8.27, 5.61, 5.87, 5.92 |
+| 2M x 100, `258c7ca9` | The baseline | 1.43, 1.43, 1.52, 1.49 | 2.03, 2.21, 2.14, 2.18 |
+
+The same `train` commands at 2M x 400 alternated with release 0.4.0. So did retrains on all 32 cores, of hours from
+`detnewton generate --shards 8 --rows-per-shard 250000 --features 400 --hour H`, which have 2M rows each.
+
+| Command | `c8bfe387` | 0.4.0 (`f22f192`) |
+|---|---|---|
+| `train` | 3.12, 2.71, 3.19, 4.23 | 3.65, 2.75, 2.96, 3.00 |
+| `train --l1 1e-4` | 3.59, 4.26, 5.03 | 3.82, 4.01, 4.28 |
+| `train --missing indicator` | 3.36, 5.18, 5.29 | 3.40, 3.63, 4.48 |
+| `retrain --wait` on `cluster up --workers 8`, the cold hour | 2.15, 2.57, 2.56 | 2.46, 2.75, 3.99 |
+| The first warm hour | 1.44, 1.76, 1.66 | 1.76, 1.76, 2.81 |
+| The second warm hour | 1.45, 1.77, 1.60 | 1.80, 1.61, 2.95 |
