@@ -39,3 +39,4 @@
 - [Pulled transfers and real files on separate machines](pulled-transfers-on-machines.md)
 - [Where the leader stops scaling, at release 0.5.1](scaling-limits-0.5.1.md)
 - [`train` and `retrain` on real layouts, against float32 files and glum](real-layouts.md)
+- [Sealed snapshots, pulled transfers and `bootstrap` under faults](sealed-snapshots-under-faults.md)
