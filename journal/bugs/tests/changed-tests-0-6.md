@@ -60,3 +60,15 @@ No seed, timeout or episode count of an existing fault test has changed.
 
 The 152 tests of transfers, relays, striped uploads and addresses passed on one shared core while their process was stopped for over half of the time, in pauses of up to 0.8 s.
 The retry tests with unseeded jitter passed 300 times.
+With three runs of `test_transfers[ids]` on two cores, a retrain took up to 29 s of its limit of 60 s.
+
+## The scripts of earlier bugs
+
+Of 335 scripts, 322 pass once they run `detnewton bootstrap`. They ran on several commits, and none on the final one.
+
+| Count | Result |
+|---|---|
+| 6 | The set-up uses a recurring name without a stated time, and is refused, as [the sealed manifest](../../decisions/sealed-manifest.md) lists |
+| 1 | The correction arrives as a follow-up, as [holders](../../decisions/holders.md) lists. A copy that waits 8 s reads the corrected model |
+| 1 | `repeated_local_hour` fails on release 0.5.1 too |
+| 5 | They need `nft`, `polars` or an earlier release's command, which the machine lacked |
