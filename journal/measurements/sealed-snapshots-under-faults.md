@@ -50,7 +50,17 @@ A dense model of the corrections was also compared with an independent optimum.
 - **Single cases.** A designated worker returned after a failover, a revert, a correction and a repeated request. An unfinished retrain was backed up, corrected and restored.
   `bootstrap` was refused beside a history, after a restore, and with two of three disks emptied.
 
+## An open failure with `--models --ids`
+
+`make faults FAULT_OPTIONS="--models --ids --replicas 3 --workers pool shards --clusters 6 --only 1"` ran once at `7687e823`. The cluster with shards passed, with 84 faults.
+**The pool failed the checks `P1` and `outcome`,** once in 196 faults and 348 retrains. A second attempt for `hour-32` started 1.1 s after its publication, and published again.
+No row had changed, so the checker knew no reason for that attempt. It reported no wrong step or optimum.
+
+The probable cause, which has not been reproduced: the harness builds its hours from hard links. It linked `hour-36` one second before that publication, and the contents repeat
+every six hours, so that changed the change times of the files of `hour-30`. In a window of 3, the watch for corrections takes that for a rewrite.
+If so, the harness should copy its files, or the checker should accept such a follow-up. Shorter fault tests use the same links.
+
 ## Not checked
 
-Five replicas, `--models --ids`, the fault suite's scripted scenarios, the acceptance scenarios `faults-5`, `gate`, `commands`, `api` and `short`, a stored seal after pruning,
+Five replicas, the fault suite's scripted scenarios, the acceptance scenarios `faults-5`, `gate`, `commands`, `api` and `short`, a stored seal after pruning,
 and a follow-up across a pause on real processes.
